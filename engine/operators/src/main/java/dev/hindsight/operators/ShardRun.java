@@ -57,6 +57,10 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   private @Nullable TermTable strangers;
 
   private @Nullable TemporaryFile movedText;
+
+  /** The largest array of text that has moved. It stays booked, since a slice may point at it. */
+  private long pinnedBytes;
+
   private @Nullable TermValues values;
   private @Nullable Term[] recentTerms = {};
   private int[] recentIds = NO_ROWS;
@@ -131,7 +135,9 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   private void checkRoomToGrow(TermTable table, int terms, int bytes) {
     reserve(0);
-    if (table.textBytes() > MOST_TEXT_BYTES || !hasRoomToGrow(table.bytesToGrow(terms, bytes))) {
+    long mostTextBytes =
+        movedText == null ? Math.min(MOST_TEXT_BYTES, memoryLimitBytes() / 2) : KEPT_TERM_BYTES;
+    if (table.textBytes() > mostTextBytes || !hasRoomToGrow(table.bytesToGrow(terms, bytes))) {
       movesTextToDisk();
     }
     if (!hasRoomToGrow(table.bytesToGrow(terms, bytes))) {
@@ -152,6 +158,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     }
     TemporaryFile file = movedText == null ? new TemporaryFile(scratch()) : movedText;
     movedText = file;
+    pinnedBytes = Math.max(pinnedBytes, table.bytesHeld());
     return Fiber.inOneGo(
         table.textBytes(),
         () -> {
@@ -170,6 +177,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     if (movedText != null) {
       movedText.close();
       movedText = null;
+      pinnedBytes = 0;
     }
   }
 
@@ -284,6 +292,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   @Override
   protected long overheadBytes() {
     return scratch.ownBytes()
+        + pinnedBytes
         + (strangers == null ? 0 : strangers.bytesHeld() - strangers.bytesUsed());
   }
 

@@ -2,9 +2,11 @@ package dev.hindsight.query.run;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.query.Endpoints;
@@ -18,7 +20,9 @@ import dev.hindsight.query.plan.Outline;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -131,12 +135,35 @@ class LargeBindsTest {
             "PREFIX : <urn:x:> SELECT %s { %s }".formatted(column, pattern.formatted(BIND)), null));
   }
 
+  @Test
+  void textThatHasMovedStaysBookedAndLaterTextStaysSmall() {
+    long before = MemoryAccount.PROCESS.heldBytes();
+    Slice latest = new Slice();
+    List<Integer> arrays = new ArrayList<>();
+    long[] booked = {0};
+    assertGivesEveryNumber(
+        query("?u", ":s1 :k ?k OPTIONAL { ?s :p ?o %s }").on(federation.copy(Coverage.ALL)),
+        (terms, id) -> {
+          terms.read(id, latest);
+          arrays.add(latest.array().length);
+          booked[0] = MemoryAccount.PROCESS.heldBytes() - before;
+        });
+    int largest = Collections.max(arrays);
+    assertTrue(arrays.getLast() < largest / 3, arrays.getLast() + " after " + largest);
+    assertTrue(booked[0] > largest / 2, booked[0] + " for " + largest);
+  }
+
   private static void assertGivesEveryNumber(Query query) {
+    assertGivesEveryNumber(query, (_, _) -> {});
+  }
+
+  private static void assertGivesEveryNumber(Query query, ObjIntConsumer<Terms> lastOfBatch) {
     List<Integer> numbers = new ArrayList<>();
     ResultSink streaming =
         new ResultSink() {
           @Override
           public void rows(int[][] columns, int count, Terms terms) {
+            lastOfBatch.accept(terms, columns[0][count - 1]);
             for (int row = 0; row < count; row++) {
               String text = terms.term(columns[0][row]).text();
               numbers.add(Integer.valueOf(text.substring(text.lastIndexOf('x') + 1)));
