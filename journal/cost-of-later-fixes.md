@@ -19,6 +19,15 @@ A series is three alternating runs on an otherwise idle virtual machine of 32 co
 
 Queries and small writes are within the release's range. **The load, which lasts two seconds, is a fifth slower.** That was not traced. Loads now sync more files, and replicas compare each with their data.
 
+## The drug data, and overload
+
+The same machine and layout, with the 14 real stores and their 30 shapes. `bench run --shapes` sends no writes. Each run finds the peak and then offers 100,000 queries a second; nothing failed or was wrong.
+
+| Commit | Load, s | Peak | Answered of 100,000 | Refusals' p99, ms |
+|---|---|---|---|---|
+| 5d7bee32 | 3.7, 4.0, 2.8 | 64,200, 64,900, 59,400 | 76,100, 82,800, 57,300 | 20, 15, 31 |
+| 50c6e947 | 3.8, 3.3, 3.5 | 61,600, 65,300, 71,000 | 75,200, 80,100, 84,100 | 15, 8, 13 |
+
 ## Not measured
 
 - Each write waits for one more round trip and sync at its own stores' keepers. At this rate, batching may hide that.

@@ -1,12 +1,14 @@
 package dev.hindsight.rdf;
 
+import java.time.Month;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
 /** The order that the names of some patches mean. */
 public final class NameOrder {
   public static final String UNCLEAR =
-      "the names of its patches have one order as text and another by their numbers; pad the numbers with zeros, or list the files in order";
+      "the names of its patches can be ordered in two ways; pad numbers with zeros and put years first, or list the files in order";
 
   private static final Pattern NUMBER = Pattern.compile("0*(\\d+)");
 
@@ -25,9 +27,15 @@ public final class NameOrder {
   private static final Pattern VERSION =
       Pattern.compile("(?<![\\d.])\\d+\\.(\\d+0|\\d+\\.\\d+)(?!\\.?\\d)");
 
-  /** The day and the month, in either order, and the year. */
-  private static final Pattern YEAR_LAST =
-      Pattern.compile("(?<!\\d[-._]?)([0-3]?\\d)[-._]([0-3]?\\d)[-._]((?:19|20)\\d\\d)(?!\\d)");
+  private static final String YEAR = "(?<y>(?:19|20)\\d\\d)(?!\\d)";
+  private static final Pattern YEAR_FIRST =
+      Pattern.compile("(?<!\\d)" + YEAR + "[-._]\\d{1,3}[-._]\\d");
+  private static final Pattern ANY_YEAR = Pattern.compile(YEAR);
+  private static final Pattern WORD = Pattern.compile("\\p{Alpha}{3,}");
+
+  /** The ways to write a date with the year last, the fuller ones first. */
+  private static final List<List<Pattern>> YEAR_LAST =
+      List.of(List.of(date("d-m-"), date("m-d-")), List.of(date("m[-._ ]")));
 
   private static final Comparator<String> BY_NUMBERS =
       Comparator.comparing(NameOrder::key).thenComparing(Comparator.naturalOrder());
@@ -40,13 +48,7 @@ public final class NameOrder {
    * 1.11.
    */
   public static Optional<Comparator<String>> of(List<String> names) {
-    List<Optional<Comparator<String>>> orders =
-        readings(names).stream()
-            .map(
-                reading ->
-                    ofStems(names.stream().map(reading).toList())
-                        .map(order -> Comparator.comparing(reading, order)))
-            .toList();
+    List<Optional<Comparator<String>>> orders = orders(names);
     long outcomes =
         orders.stream()
             .map(order -> order.map(each -> names.stream().sorted(each).toList()))
@@ -55,18 +57,74 @@ public final class NameOrder {
     return outcomes == 1 ? orders.getFirst() : Optional.empty();
   }
 
-  /** From a name to its stem, in each way that its dates can be read with the year first. */
+  /** Whether the names may mean the order in which they are given. */
+  public static boolean allows(List<String> names) {
+    return orders(names).stream()
+        .anyMatch(
+            order -> order.isEmpty() || names.equals(names.stream().sorted(order.get()).toList()));
+  }
+
+  /** A name without its endings. Beside a year, a month's name becomes a number that no day is. */
+  public static String plain(String name) {
+    String stem = Syntax.stemOf(name);
+    return ANY_YEAR.matcher(stem).find()
+        ? WORD.matcher(stem).replaceAll(word -> numberIfMonth(word.group()))
+        : stem;
+  }
+
+  private static String numberIfMonth(String word) {
+    return Stream.of(Month.values())
+        .filter(month -> month.name().startsWith(word.toUpperCase(Locale.ROOT)))
+        .map(month -> String.format(Locale.ROOT, "%03d", month.getValue()))
+        .findAny()
+        .orElse(word);
+  }
+
+  private static Pattern date(String layout) {
+    String fields =
+        layout
+            .replaceAll("(?<=[dm])-", "[-._ ]?")
+            .replace("d", "(?<d>[0-2]\\d|3[01]|\\d(?=\\D))")
+            .replace("m", "(?<m>0?(?:0[1-9]|1[0-2])|[1-9](?=\\D))");
+    return Pattern.compile("(?<!\\d)" + fields + YEAR);
+  }
+
+  /** One for each way in which the names' dates can be read. */
+  private static List<Optional<Comparator<String>>> orders(List<String> names) {
+    return readings(names).stream()
+        .map(
+            reading ->
+                ofStems(names.stream().map(reading).toList())
+                    .map(order -> Comparator.comparing(reading, order)))
+        .toList();
+  }
+
   private static List<UnaryOperator<String>> readings(List<String> names) {
-    List<MatchResult> dates =
-        names.stream().flatMap(name -> YEAR_LAST.matcher(name).results()).toList();
-    List<UnaryOperator<String>> readings = new ArrayList<>();
-    for (int month : List.of(1, 2)) {
-      if (dates.stream().allMatch(date -> Integer.parseInt(date.group(month)) <= 12)) {
-        String yearFirst = "$3-$" + month + "-$" + (3 - month);
-        readings.add(name -> YEAR_LAST.matcher(Syntax.stemOf(name)).replaceAll(yearFirst));
+    List<String> numbered =
+        names.stream().map(NameOrder::plain).filter(NUMBER.asPredicate()).toList();
+    for (List<Pattern> ways : YEAR_LAST) {
+      List<UnaryOperator<String>> readings = new ArrayList<>();
+      for (Pattern date : ways) {
+        if (numbered.stream().allMatch(name -> hasDate(name, date))) {
+          readings.add(
+              name ->
+                  date.matcher(plain(name))
+                      .replaceFirst(
+                          date.namedGroups().containsKey("d") ? "${y}-${m}-${d}" : "${y}-${m}"));
+        }
+      }
+      if (!readings.isEmpty()) {
+        return readings;
       }
     }
-    return dates.isEmpty() || readings.isEmpty() ? List.of(Syntax::stemOf) : readings;
+    return List.of(NameOrder::plain);
+  }
+
+  /** What follows a date with its year first is a time or a counter. */
+  private static boolean hasDate(String name, Pattern yearLast) {
+    Matcher last = yearLast.matcher(name);
+    Matcher first = YEAR_FIRST.matcher(name);
+    return last.find() && !(first.find() && first.start() < last.start());
   }
 
   private static Optional<Comparator<String>> ofStems(List<String> names) {

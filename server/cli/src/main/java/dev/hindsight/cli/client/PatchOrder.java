@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -17,7 +18,7 @@ import org.apache.commons.lang3.StringUtils;
  * before 2. Their numbers then decide.
  */
 final class PatchOrder {
-  private static final Pattern SERIES = Pattern.compile("(\\D*).*");
+  private static final Pattern SERIES = Pattern.compile("(\\D*?)\\p{Punct}*(\\d.*)?$");
   private static final Pattern SERIES_AND_NUMBER = Pattern.compile("(\\D*\\d*).*");
 
   private PatchOrder() {}
@@ -55,13 +56,17 @@ final class PatchOrder {
     int shared =
         StringUtils.stripEnd(
                 StringUtils.getCommonPrefix(
-                    patches.stream().map(Path::toString).toArray(String[]::new)),
+                    patches.stream()
+                        .map(Path::toString)
+                        .map(NameOrder::plain)
+                        .toArray(String[]::new)),
                 "0123456789")
             .length();
     List<List<Path>> runs = new ArrayList<>();
     String last = null;
     for (Path patch : patches) {
-      String key = start.matcher(patch.toString().substring(shared)).replaceFirst("$1");
+      String key =
+          start.matcher(NameOrder.plain(patch.toString()).substring(shared)).replaceFirst("$1");
       if (!key.equals(last)) {
         runs.add(new ArrayList<>());
       }
@@ -72,7 +77,10 @@ final class PatchOrder {
   }
 
   private static Stream<Path> sorted(List<Path> series) {
-    return NameOrder.of(series.stream().map(PatchOrder::lowerCase).toList())
+    List<String> names = series.stream().map(PatchOrder::lowerCase).toList();
+    Optional<Comparator<String>> order = NameOrder.of(names);
+    Usage.require(order.isPresent() || NameOrder.allows(names), "the list: " + NameOrder.UNCLEAR);
+    return order
         .map(byName -> series.stream().sorted(Comparator.comparing(PatchOrder::lowerCase, byName)))
         .orElseGet(series::stream);
   }

@@ -49,6 +49,13 @@ class PatchOrderTest {
     "v1.2.1 v1.2 v1.3, v1.2 v1.2.1 v1.3",
     "28.12.2026 30.12.2026 4.1.2027, 28.12.2026 30.12.2026 4.1.2027",
     "01-04-2027 12-28-2026 12-30-2026, 12-28-2026 12-30-2026 01-04-2027",
+    "patch-2 patch-3 patch, patch patch-2 patch-3",
+    "a1_02-01-2025 a1_15-01-2025 a1_30-12-2024, a1_30-12-2024 a1_02-01-2025 a1_15-01-2025",
+    "02-Feb-2025 05-Jan-2025 11-Dec-2024 12-Dec-2024, 11-Dec-2024 12-Dec-2024 05-Jan-2025 02-Feb-2025",
+    "2025-Feb-01 2025-Jan-30 2025-March-02, 2025-Jan-30 2025-Feb-01 2025-March-02",
+    "02012025 15012025 30122024, 30122024 02012025 15012025",
+    "01-2025 11-2024 12-2024, 11-2024 12-2024 01-2025",
+    "2024-05-06-2030 2024-05-07-1900, 2024-05-06-2030 2024-05-07-1900",
     "8 9 10 11, 8 9 10 11",
     "3 2 1, 3 2 1",
     "11 10 9, 11 10 9"
@@ -60,6 +67,12 @@ class PatchOrderTest {
   @Test
   void aFallingOrderThatAWildcardGivesTooIsRefused() {
     assertThrows(RuntimeException.class, () -> PatchOrder.of(patches("10 9")));
+  }
+
+  @Test
+  void soAreDatesThatHaveTwoOrdersAndAreListedInNeither() {
+    assertThrows(
+        RuntimeException.class, () -> PatchOrder.of(patches("01-02-2025 05-01-2025 12-12-2024")));
   }
 
   @Test
