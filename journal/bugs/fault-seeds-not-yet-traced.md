@@ -32,6 +32,6 @@ The journal has no whole command line for most of them, so those repeats follow 
 | 1 | Late panels while the first copies were built | Held on 1b8f210d, which explains nothing | Bug 2, by its description |
 | 45001 | A late 429 after a cold start | Not run: it needs six cores | Bug 3, by its description |
 | 8814 | A load past its deadline amid splits | Held on 6352ac01, with `--features splits` | **Not traced,** and it has no test |
-| 2 | Late panels in the first 45 s, and a busy `umount` | See below | Bug 2, by its description. The checker took a killed node for gone before Linux had closed its files; it now waits until that is a zombie |
+| 2 | Late panels in the first 45 s, and a busy `umount` | On 1c32cb4b, beside another test on its cores: three panels and one other query got a late 429 before the first fault. Four power cuts passed | Bugs 2 and 3. The checker took a killed node for gone before Linux had closed its files; it now waits until that is a zombie |
 
 Seed 2's first repeat **failed and has no verdict.** Another program's mount namespace held copies of its disks' mounts, so after the first power cut the kernel kept the dead file systems, and a node could not start. Another test's cluster then took its ports, and answered its last reads.
