@@ -106,8 +106,7 @@ class AuditLinesTest extends OnSmallCluster {
   void aSecretInPlaceOfANameIsLeftOut() {
     Client root = cluster.gateway("root-secret", List.of(), List.of()).token("root-secret");
     String order = "{\"name\": \"ann\", \"read\": [\"a\"]}";
-    String secret =
-        root.send("POST", "/tokens", "application/json", order).ok().json().get("token").asText();
+    String secret = root.issue(order);
 
     for (String target :
         List.of("/tokens/" + secret, "/tokens/root-secret", "/queries/" + secret)) {
@@ -124,8 +123,7 @@ class AuditLinesTest extends OnSmallCluster {
   void aNameThatResemblesASecretHidesNeitherCallerNorGraph() {
     String name = "hs_" + "a".repeat(32);
     String order = "{\"name\": \"" + name + "\", \"write\": [\"a\"]}";
-    String secret =
-        client.send("POST", "/tokens", "application/json", order).ok().json().get("token").asText();
+    String secret = client.issue(order);
 
     assertAudited(
         client

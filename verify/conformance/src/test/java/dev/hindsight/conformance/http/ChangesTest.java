@@ -238,14 +238,7 @@ class ChangesTest extends OnSmallCluster {
     try (SmallCluster own = new SmallCluster(folder)) {
       Client open = own.gateway("secret", List.of(), List.of());
       Client root = open.token("secret");
-      Client reader =
-          open.token(
-              root.send(
-                      "POST", "/tokens", "application/json", "{\"name\": \"r\", \"read\": [\"b\"]}")
-                  .ok()
-                  .json()
-                  .path("token")
-                  .asText());
+      Client reader = open.token(root.issue("{\"name\": \"r\", \"read\": [\"b\"]}"));
       root.with("Idempotency-Key", "1")
           .update("INSERT DATA { GRAPH <urn:hidden> { <urn:s> <urn:p> 'a' } }")
           .ok();

@@ -56,6 +56,11 @@ record Client(String url, List<String> headers) {
     return with("Authorization", "Bearer " + token);
   }
 
+  /** Has a token made, and gives its secret. */
+  String issue(String order) {
+    return send("POST", "/tokens", "application/json", order).ok().json().get("token").asText();
+  }
+
   HttpRequest request(String method, String target, byte[] body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + target))

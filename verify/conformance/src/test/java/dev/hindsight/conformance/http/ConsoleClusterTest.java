@@ -265,13 +265,7 @@ class ConsoleClusterTest extends InBrowser {
     Client guarded = cluster.gateway("root-token", List.of(), List.of());
     Client root = guarded.token("root-token");
     String order = "{\"name\": \"capped\", \"read\": [\"*\"], \"maxCores\": 0.01}";
-    Client capped =
-        guarded.token(
-            root.send("POST", "/tokens", "application/json", order)
-                .ok()
-                .json()
-                .get("token")
-                .asText());
+    Client capped = guarded.token(root.issue(order));
     load("a", numbered(3000));
     Client.Reply reply;
     do {

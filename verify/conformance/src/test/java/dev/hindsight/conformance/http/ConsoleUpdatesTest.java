@@ -279,11 +279,7 @@ class ConsoleUpdatesTest extends InBrowser {
 
   private static String tokenOf(Client root, String name, String right) {
     String grant = "{\"name\": \"%s\", \"%s\": [\"a\"]}".formatted(name, right);
-    return root.send("POST", "/tokens", "application/json", grant)
-        .ok()
-        .json()
-        .get("token")
-        .asText();
+    return root.issue(grant);
   }
 
   private void enter(String token) {

@@ -67,8 +67,7 @@ class CopyDifferentialTest {
       List<Client> gateways = cluster.gateways(GATEWAYS, ROOT, 256 << 20);
       root = gateways.getFirst().token(ROOT);
       String grant = "{\"name\": \"reader\", \"read\": [\"a\"]}";
-      limitedToken =
-          root.send("POST", "/tokens", "application/json", grant).ok().json().get("token").asText();
+      limitedToken = root.issue(grant);
       for (String store : SmallCluster.NODES) {
         root.send("POST", "/claim?store=" + store + "&prefix=urn:g:" + store + ":").ok();
         load(store, "", draw(store, kind.quads()));

@@ -118,13 +118,7 @@ class EarlierVersionsTest extends OnSmallCluster {
     Client guarded = cluster.gateway("root", List.of(), List.of());
     Client root = guarded.token("root");
     String order = "{\"name\": \"ann\", \"read\": [\"b\"]}";
-    Client ann =
-        guarded.token(
-            root.send("POST", "/tokens", "application/json", order)
-                .ok()
-                .json()
-                .get("token")
-                .asText());
+    Client ann = guarded.token(root.issue(order));
     for (int round = 0; round < 3; round++) {
       assertEquals(List.of("1", "2"), values(root.get(then)));
       assertEquals(List.of("2"), values(ann.get(then)));

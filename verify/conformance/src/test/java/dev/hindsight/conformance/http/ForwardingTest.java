@@ -204,14 +204,7 @@ class ForwardingTest {
   @Test
   void aTokenReadsOnlyItsStoresAndNothingOnceRevokedElsewhere() {
     Client other = gateways.get(holders(true).getFirst());
-    String secret =
-        other
-            .send(
-                "POST", "/tokens", "application/json", "{\"name\": \"reader\", \"read\": [\"b\"]}")
-            .ok()
-            .json()
-            .get("token")
-            .asText();
+    String secret = other.issue("{\"name\": \"reader\", \"read\": [\"b\"]}");
     Client reader = anonymous.get(sender).token(secret);
 
     List<String> rows = forwarded(reader, values(0), "&format=csv").body().lines().skip(1).toList();

@@ -502,13 +502,7 @@ class GraphHomesTest {
     Client guarded = cluster.gateway("root-secret", List.of(), List.of());
     Client root = guarded.token("root-secret");
     String order = "{\"name\": \"ann\", \"write\": [\"a\"]}";
-    Client ann =
-        guarded.token(
-            root.send("POST", "/tokens", "application/json", order)
-                .ok()
-                .json()
-                .path("token")
-                .asText());
+    Client ann = guarded.token(root.issue(order));
     ann.update("DROP SILENT GRAPH <urn:g> ; DELETE DATA { GRAPH <urn:h> { <urn:s> <urn:p> 1 } }")
         .ok();
     insert(root, "store=b", "urn:g").ok();

@@ -51,16 +51,7 @@ class HiddenStoresTest extends OnSmallCluster {
                   beforeCommit.getAndSet(() -> {}).run();
                 });
     String order = "{\"name\": \"tenant\", \"write\": [\"b\"]}";
-    tenant =
-        cluster
-            .gateway()
-            .token(
-                client
-                    .send("POST", "/tokens", "application/json", order)
-                    .ok()
-                    .json()
-                    .get("token")
-                    .asText());
+    tenant = cluster.gateway().token(client.issue(order));
   }
 
   @BeforeEach
@@ -240,8 +231,7 @@ class HiddenStoresTest extends OnSmallCluster {
                 cluster.ledger().snapshot().join().layout().liveStores().stream()
                     .map(Store::name)
                     .collect(joining("\", \"")));
-    String listed =
-        client.send("POST", "/tokens", "application/json", order).ok().json().get("token").asText();
+    String listed = client.issue(order);
     assertEquals("403 FORBIDDEN", client.token(listed).get(all).problem());
     client.get(all).ok();
   }

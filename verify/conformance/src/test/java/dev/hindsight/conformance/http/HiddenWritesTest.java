@@ -26,14 +26,7 @@ class HiddenWritesTest extends OnSmallCluster {
   @BeforeAll
   void issueToken() {
     String order = "{\"name\": \"tenant\", \"write\": [\"b\"]}";
-    tenant =
-        client.token(
-            client
-                .send("POST", "/tokens", "application/json", order)
-                .ok()
-                .json()
-                .get("token")
-                .asText());
+    tenant = client.token(client.issue(order));
   }
 
   @BeforeEach

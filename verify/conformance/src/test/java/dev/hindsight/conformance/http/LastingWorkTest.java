@@ -61,8 +61,7 @@ class LastingWorkTest extends OnSmallCluster {
     String order =
         "{\"name\": \"t%d\", \"write\": [\"a\"]%s}"
             .formatted(++tokens, expires ? ", \"expires\": \"3s\"" : "");
-    return gateway.token(
-        root.send("POST", "/tokens", "application/json", order).ok().json().get("token").asText());
+    return gateway.token(root.issue(order));
   }
 
   /** It is revoked through a gateway that does not tell this one. */

@@ -210,15 +210,7 @@ class LostHistoryTest {
 
   private static Client holderOf(Client admin, String name) {
     String order = "{\"name\": \"" + name + "\", \"write\": [\"a\"]}";
-    return admin.with(
-        "Authorization",
-        "Bearer "
-            + admin
-                .send("POST", "/tokens", "application/json", order)
-                .ok()
-                .json()
-                .path("token")
-                .asText());
+    return admin.with("Authorization", "Bearer " + admin.issue(order));
   }
 
   @Test

@@ -82,14 +82,7 @@ class OutagesTest {
   @Test
   void aTokenThatMayNotReadItIsServedAndNeverHearsItsName() {
     String order = "{\"name\": \"ann\", \"admin\": [\"a\"]}";
-    Client ann =
-        client.token(
-            client
-                .send("POST", "/tokens", "application/json", order)
-                .ok()
-                .json()
-                .get("token")
-                .asText());
+    Client ann = client.token(client.issue(order));
     assertEquals(List.of("1"), ann.rows(ALL));
     for (Client.Reply reply : List.of(ann.update(NEW_GRAPH), ann.get("/ready"))) {
       assertEquals(503, reply.status(), reply::body);

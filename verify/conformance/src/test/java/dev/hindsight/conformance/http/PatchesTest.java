@@ -117,14 +117,7 @@ class PatchesTest extends OnSmallCluster {
     Client anonymous = cluster.gateway("root-token", List.of(), List.of());
     Client writer =
         anonymous.token(
-            anonymous
-                .token("root-token")
-                .send(
-                    "POST", "/tokens", "application/json", "{\"name\": \"w\", \"write\": [\"a\"]}")
-                .ok()
-                .json()
-                .get("token")
-                .asText());
+            anonymous.token("root-token").issue("{\"name\": \"w\", \"write\": [\"a\"]}"));
     for (int size : new int[] {1, 5000}) {
       String own = numbered(size).replaceAll("(?m)^<", "A <");
       for (String code : List.of("A", "D")) {

@@ -63,8 +63,7 @@ class SearchDifferentialTest {
         SmallCluster cluster = new SmallCluster(folder)) {
       startGateway(cluster);
       String grant = "{\"name\": \"reader\", \"read\": [\"a\"]}";
-      limitedToken =
-          root.send("POST", "/tokens", "application/json", grant).ok().json().get("token").asText();
+      limitedToken = root.issue(grant);
       for (String store : SmallCluster.NODES) {
         root.send("POST", "/claim?store=" + store + "&prefix=urn:g:" + store + ":").ok();
         load(store, "", draw(store, 2_000));
