@@ -23,6 +23,8 @@ Now a request asks for **some of the body's own solutions, with at least all tha
 | A filter: unbound, or the same text, or an equal value, or a number within rounding | All other keys | A filter cannot repeat or respell a solution |
 | `SELECT DISTINCT ?subject` of one triple, with the keys in every spelling | If every solution has such a triple | It spares the scan, and gives no literal |
 
+Only IRIs, strings and ordinary values of common types are sent as terms. Other literals go as text in the filter, or not at all: see [the bug](bugs/service-odd-key-loses-other-rows.md).
+
 The words of a search, such as `text:query`, are still bound by `VALUES`, since that body has no answer alone.
 
 I tried the forms on Virtuoso 7.2.5 with 26 kinds of term, against its answer to one call:

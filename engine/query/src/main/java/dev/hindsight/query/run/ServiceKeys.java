@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.sparql.KeyForm;
 import dev.hindsight.sparql.ServiceBody;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,9 +34,6 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
 
   /** Some parsers remove these from an IRI. */
   private static final Pattern DOT_SEGMENT = Pattern.compile("/\\.\\.?([/?#]|$)");
-
-  private static final Pattern NUMBER =
-      Pattern.compile("[+-]?(\\d++\\.?\\d*+|\\.\\d++)([eE][+-]?\\d++)?");
 
   /** Some endpoints print only six digits of a floating-point number. */
   private static final double ROUNDING = 1e-5;
@@ -89,7 +87,9 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   /** Whether an endpoint that prints these terms also finds them in its index. */
   private boolean isInIndex(int column, boolean rounds) {
     return terms(column).stream()
-        .noneMatch(term -> hasDotSegment(term) || (rounds && isFloatingPoint(term)));
+        .allMatch(
+            term ->
+                isSentAsTerm(term) && !hasDotSegment(term) && !(rounds && isFloatingPoint(term)));
   }
 
   private static boolean hasDotSegment(Term term) {
@@ -98,8 +98,11 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
 
   private static boolean isFloatingPoint(Term term) {
     return Stream.of("double", "float").anyMatch(it -> (TermKind.XSD + it).equals(term.datatype()))
-        && NUMBER.matcher(term.text()).matches()
-        && Double.isFinite(2 * Double.parseDouble(term.text()));
+        && isSentAsTerm(term);
+  }
+
+  private static boolean isSentAsTerm(Term term) {
+    return KeyForm.of(term) == KeyForm.TERM;
   }
 
   /** Spares the endpoint a scan for the filter: it finds the keys' subjects, each once. */
@@ -121,7 +124,10 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
     List<String> tests = new ArrayList<>();
     tests.add("!BOUND(" + name + ")");
     tests.add(texts.distinct().collect(joining(", ", "STR(" + name + ") IN (", ")")));
-    tests.add(spellings(column).collect(joining(", ", name + " IN (", ")")));
+    String spellings = spellings(column).collect(joining(", "));
+    if (!spellings.isEmpty()) {
+      tests.add(name + " IN (" + spellings + ")");
+    }
     terms(column).stream()
         .filter(term -> rounds && isFloatingPoint(term))
         .forEach(term -> tests.add(near(name, Double.parseDouble(term.text()))));
@@ -144,7 +150,10 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   }
 
   private Stream<String> spellings(int column) {
-    return terms(column).stream().flatMap(ServiceKeys::spellings).distinct();
+    return terms(column).stream()
+        .filter(ServiceKeys::isSentAsTerm)
+        .flatMap(ServiceKeys::spellings)
+        .distinct();
   }
 
   /** Older endpoints tell "a" from "a"^^xsd:string, and en-gb from en-GB. */

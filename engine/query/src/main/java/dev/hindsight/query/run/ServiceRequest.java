@@ -6,6 +6,7 @@ import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.rdf.TermRules;
+import dev.hindsight.sparql.KeyForm;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +56,7 @@ record ServiceRequest(ServiceKeys keys, List<int[]> rowsOfKeys) {
   /** Any other term is left to the join here. */
   private static boolean canBeWritten(Term term) {
     return TermRules.problem(new Slice().set(term)) == null
+        && KeyForm.of(term) != KeyForm.NOTHING
         // SPARQL undoes these escapes before it reads a string.
         && !term.text().contains("\\u")
         && !term.text().contains("\\U");

@@ -512,6 +512,39 @@ class ServiceAsOneCallTest extends OnSmallCluster {
     }
   }
 
+  /** Virtuoso refuses a query that holds one of these literals, or loses rows of its answer. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'NaN'^^xsd:double",
+        "'INF'^^xsd:float",
+        "'n/a'^^xsd:integer",
+        "' true'^^xsd:boolean",
+        "'1,5'^^xsd:decimal",
+        "'9999999999999999999999999'^^xsd:integer",
+        "'03:04:05'^^xsd:time",
+        "'7200.0'^^xsd:dayTimeDuration",
+        "'<b>é</b>'^^rdf:XMLLiteral",
+        "'POINT(1 2)'^^<http://www.opengis.net/ont/geosparql#wktLiteral>"
+      })
+  void anOddKeyFindsItsRowAndHidesNoOther(String odd) {
+    hold(":a :p 7 . :b :p 'plain' . :c :p %s . :d :p 8 .".formatted(odd));
+    String typed = odd.substring(0, odd.indexOf('^') + 2).replace('\'', '"');
+    answers = text -> text.contains(typed) ? null : evaluate(text);
+    String query = "SELECT ?s { VALUES ?o { %s } SERVICE SILENT <E> { ?s :p ?o } }";
+    assertEquals(List.of("urn:a", "urn:b", "urn:c"), rows(query.formatted(odd + " 'plain' 7")));
+    assertEquals(List.of("urn:c"), rows(query.formatted(odd)));
+  }
+
+  @Test
+  void anOddKeyStillNarrowsTheAnswer() {
+    hold(each(50, ":s# :p # ."));
+    cap = 10;
+    assertEquals(
+        List.of("urn:s7"),
+        rows("SELECT ?s { VALUES ?o { 'NaN'^^xsd:double 7 } SERVICE <E> { ?s :p ?o } }"));
+  }
+
   @Test
   void aNumberThatTheEndpointPrintsRoundedJoinsAsItIsPrinted() {
     hold(":a :mass 1.23456789e0 . :b :mass 1.23458e0 .");
