@@ -10,6 +10,6 @@
 
 **A digest** is 64 bits of a triple, a quad or a graph's name. They go with the commit's command and not its record, so gateways do not receive them. The ledger keeps 8 MiB: a million digests, or 80,000 writes of one.
 
-**Patterns** note only the triples that they find nowhere. Otherwise one large `DELETE WHERE` would push out all others. A new graph's replacement is noted only if some store has been emptied, since nothing else frees a name.
+**An update whose `WHERE` reads the predicate** notes only the triples that it finds nowhere. Otherwise one large `DELETE WHERE` would push out all others. A new graph's replacement is noted only if some store has been emptied, since nothing else frees a name.
 
 **The gateway matches them,** for `/changes?missed-by=`. A client that was given digests could test guesses at what others delete from hidden stores.

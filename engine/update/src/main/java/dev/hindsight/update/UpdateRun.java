@@ -10,12 +10,14 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.PseudoGraphs;
 import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.Pattern;
 import dev.hindsight.rdf.Nodes;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.DataUpdates;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +35,7 @@ import org.apache.jena.sparql.modify.request.UpdateLoad;
 import org.apache.jena.sparql.modify.request.UpdateModify;
 import org.apache.jena.sparql.modify.request.UpdateMove;
 import org.apache.jena.update.Update;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt at an update: applies its operations, in order, to its pending changes. */
 final class UpdateRun {
@@ -52,6 +55,10 @@ final class UpdateRun {
   private final boolean namesStore;
   private final Overflow overflow;
   private final PseudoGraphs pseudoGraphs;
+
+  /** Those that the present operation's WHERE reads, with null for any. */
+  private final Set<@Nullable Term> readPredicates = new HashSet<>();
+
   private boolean last;
   private int handled;
 
@@ -65,11 +72,10 @@ final class UpdateRun {
   }
 
   void apply(DataUpdates.Operation operation) {
+    readPredicates.clear();
     for (Quad quad : operation.quads()) {
       pending.hold(quad);
-      if (!operation.insert() && Template.NO_GRAPH.equals(quad.graph())) {
-        noteSought(quad.subject(), quad.predicate(), quad.object());
-      }
+
       pace();
     }
     if (operation.insert()) {
@@ -162,16 +168,20 @@ final class UpdateRun {
         .forEach(pseudoGraphs::check);
     anywhere.forEach(
         (predicate, pairs) -> {
+          // What a pattern has matched may be millions, and a repair does not compute it again.
+          boolean matched = readPredicates.contains(predicate) || readPredicates.contains(null);
           context.quadsOf(
               predicate,
               List.copyOf(pairs),
               quad -> {
-                pairs.remove(List.of(quad.subject(), quad.object()));
+                if (matched) {
+                  pairs.remove(List.of(quad.subject(), quad.object()));
+                }
                 if (!(onlyRemoves && isSpared(quad.graph()))) {
                   found.add(pending.hold(quad));
                 }
               });
-          // A pattern may match millions, so only those that are nowhere are noted.
+
           pairs.forEach(pair -> noteSought(pair.getFirst(), predicate, pair.getLast()));
         });
     return found;
@@ -191,6 +201,9 @@ final class UpdateRun {
   private void modify(UpdateModify modify) {
     Modification parts = Modification.of(modify, context.dataset());
     pseudoGraphs.check(parts.where().shape(), parts.where().parameters(), parts.dataset());
+    readPredicates.clear();
+    Pattern.allOf(parts.where().shape())
+        .forEach(pattern -> readPredicates.add(pattern.predicate(parts.where().parameters())));
     Found found = new Found(!modify.hasInsertClause());
     Set<Term> named = parts.deleted().fixedGraphs();
     context.select(

@@ -200,7 +200,7 @@ final class RepairPatch {
   void requireExact() {
     Usage.require(
         lastUnrecorded == 0,
-        "the patch is whole, but may bring back too much: writes up to version %d deleted more triples with no graph than the cluster remembers. Repeat those deletes after you load it"
+        "the patch is whole, but may bring back too much: the cluster does not remember all deletes with no graph up to version %d. Repeat those deletes after you load it"
             .formatted(lastUnrecorded));
   }
 

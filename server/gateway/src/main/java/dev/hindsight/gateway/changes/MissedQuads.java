@@ -34,10 +34,15 @@ final class MissedQuads {
     List<UnplacedDeletes> parts = new ArrayList<>();
     long lastUnknown = 0;
     for (String text : spans) {
-      UnplacedDeletes.Recalled part = recall(exchange, ledger, range, text);
+      VersionSpan span = VersionSpan.parse(text);
+      UnplacedDeletes.Recalled part = recall(exchange, ledger, range, span);
       memory.add(2 * part.known().stream().mapToLong(UnplacedDeletes::bytes).sum());
       parts.addAll(part.known());
       lastUnknown = Math.max(lastUnknown, part.lastUnknown());
+      long beforeUpgrade = range.catalog().lastVersionBelow(UnplacedDeletes.LEVEL);
+      if (beforeUpgrade > span.after()) {
+        lastUnknown = Math.max(lastUnknown, Math.min(beforeUpgrade, span.through()));
+      }
     }
 
     if (lastUnknown > 0) {
@@ -52,8 +57,7 @@ final class MissedQuads {
   }
 
   private static UnplacedDeletes.Recalled recall(
-      Exchange exchange, LedgerClient ledger, Range range, String text) {
-    VersionSpan span = VersionSpan.parse(text);
+      Exchange exchange, LedgerClient ledger, Range range, VersionSpan span) {
     if (span.after() < range.through()
         || span.isEmpty()
         || span.through() > range.catalog().version()

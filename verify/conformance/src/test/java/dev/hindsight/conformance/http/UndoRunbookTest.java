@@ -175,6 +175,11 @@ class UndoRunbookTest extends OnTwoClusters {
           // This one is found in one of its graphs.
           client.update("INSERT DATA { GRAPH <urn:kept> { <urn:drug:5> <urn:dose> 'old' } }").ok();
           client.update("DELETE DATA { <urn:drug:5> <urn:dose> 'old' }").ok();
+          client
+              .update(
+                  "INSERT DATA { GRAPH <urn:kept> { <urn:drug:7> <urn:dose> 'old'; a <urn:Ended> } }")
+              .ok();
+          client.update("DELETE { ?drug <urn:dose> 'old' } WHERE { ?drug a <urn:Ended> }").ok();
           // This one was never meant for the store, and the last comes back.
           client.send("POST", "/load?store=b", PATCH, "D <urn:drug:6> <urn:dose> \"old\" .\n").ok();
           client.update("INSERT DATA { GRAPH <urn:kept> { <urn:drug:1> <urn:dose> 'old' } }").ok();
