@@ -8,6 +8,7 @@ import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitNotes.HomeChange;
 import dev.hindsight.ledger.VersionSpan;
@@ -36,7 +37,12 @@ final class HomeChanges {
     return after >= floor;
   }
 
-  void add(long version, List<CommitRecord.GraphHome> graphs, GraphHomes before, GraphHomes after) {
+  void add(
+      long version,
+      List<CommitRecord.GraphHome> graphs,
+      GraphHomes before,
+      GraphHomes after,
+      int level) {
     if (before == after) {
       return;
     }
@@ -47,6 +53,13 @@ final class HomeChanges {
     }
     for (CommitRecord.GraphHome home : graphs) {
       Integer store = after.listed().get(home.graph());
+      if (store == null
+          && level >= Release.SECOND_LEVEL
+          && before.listed().containsKey(home.graph())
+          && after.home(home.graph()) == home.store()) {
+        // A store that takes a name under its own prefix need not list it.
+        store = home.store();
+      }
       if (store != null && !store.equals(before.listed().get(home.graph()))) {
         changes.add(new HomeChange(version, store, HomeChange.Kind.GRAPH, home.graph()));
       }

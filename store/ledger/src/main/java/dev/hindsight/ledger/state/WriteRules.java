@@ -146,7 +146,11 @@ final class WriteRules {
     // An earlier release's commits are not in the change stream.
     if (books.times.covers(books.catalog.version())) {
       books.homeChanges.add(
-          next.version(), books.catalog.graphsOf(record), books.catalog.homes(), next.homes());
+          next.version(),
+          books.catalog.graphsOf(record),
+          books.catalog.homes(),
+          next.homes(),
+          next.level());
     }
     advanceTo(next);
     long version = books.catalog.version();

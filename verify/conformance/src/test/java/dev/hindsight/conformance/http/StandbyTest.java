@@ -332,4 +332,18 @@ class StandbyTest extends OnTwoClusters {
     assertEquals(export(primary), export(other));
     assertSameHomes();
   }
+
+  @Test
+  void aNameThatIsTakenUnderAPrefixLeavesItsStoreOnTheStandbyToo() throws Exception {
+    insert(primary, "a", "urn:doc:1").ok();
+    primary.send("POST", "/claim?store=a&prefix=urn:other:").ok();
+    primary.send("POST", "/claim?store=b&prefix=urn:doc:").ok();
+    attach();
+    primary.update("DROP GRAPH <urn:doc:1>").ok();
+    primary.send("POST", "/claim?store=b&take=true", "text/plain", "urn:doc:1").ok();
+    insert(primary, "b", "urn:doc:1").ok();
+    save();
+    assertEquals(0, promoteAlone());
+    assertEquals(export(primary), export(other, "/data?only-store=b"));
+  }
 }
