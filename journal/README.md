@@ -143,6 +143,8 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [The driver's cost](driver-cost.md) | The bytes around a value are parsed once an answer, and the sample of queries grows with the graph. |
 | [A second look at copies](copies-second-look.md) | The parts of a shared scan go only by their version, and filters spare a variable predicate most tables. |
 | [Quick tests](quick-tests.md) | All modules' tests run from one queue, and one list gives them their tiers. |
+| [An hour of mixed use](an-hour-of-mixed-use.md) | Every feature on small heaps, with requests cut off, killed no node and left nothing behind. |
+| [The checker's features and excuses](fault-checker-features.md) | Each feature must have served, and each excuse names its promise. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
 | [The last independent check](final-check.md) | No wrong answer and no lost write. A view broke P4, and a load beside a slow reader overfilled a copy. |
 | [The manual](manual.md) | It is arranged by task, its reference is generated, and its runbooks were run. |

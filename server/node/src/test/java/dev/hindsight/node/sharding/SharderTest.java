@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharderTest {
   private static final List<String> FIRST = List.of("n0", "n1", "n2");
@@ -259,10 +260,20 @@ class SharderTest {
 
   @Test
   void aShardThatFillsOverHalfOfItsDisksIsSpreadToo() {
+    assertIsSpread(12 * GIB);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soIsOneThatFillsThreeQuarters() {
+    assertIsSpread(15 * GIB);
+  }
+
+  private static void assertIsSpread(long bytes) {
     ModelCluster cluster = new ModelCluster(6, store("a", 1, FIRST));
-    cluster.storeBytes.put(0, 12 * GIB);
+    cluster.storeBytes.put(0, bytes);
     cluster.run(cluster.planner(), 300);
-    assertTrue(cluster.bytesOn("n0") < 12 * GIB);
+    assertTrue(cluster.bytesOn("n0") < bytes);
   }
 
   @Test
