@@ -19,3 +19,8 @@ Status: open
   - a limit of one second on any queue while a gate sheds.
 - **Not tried.** A guessed cost for a new process's requests would also refuse bursts that it can serve. Weighing before the snapshot would hide refused queries from views, which then get no fill under overload.
 - **Tests,** expected to fail. `HeavyBurstTest.aFloodOfUnknownCostIsNotLetInWithoutBound` and `CallTest.aHeavyQueryIsJudgedWhileYoungThoughItsSnapshotIsSlow`
+- **More tests,** expected to fail, ask for a refusal on arrival where today it comes later:
+  - `WriteGateTest.rivalsOnFourColdGatewaysAreNoMoreThanCanWinInTime`
+  - `LongWorkTest.newQueriesThatWereLetInAreCarriedThrough`
+  - `LongWorkTest.queriesThatAreSlowedOnlyLaterAreCarriedThrough`
+  - `BriefWorkTest.aNewProcessBoundsByNumberTheRequestsThatItReadsLate`

@@ -35,10 +35,19 @@ final class ShapeCosts {
   /** With so many in hand, a client's shapes are suspect unless they are known to be quick. */
   private static final int MANY_SURPRISES = 4;
 
-  /** {@code heavyNanos} follows its heavy runs, and is 0 until one has ended. */
-  private record Cost(long meanNanos, long heavyNanos) {}
+  /**
+   * {@code heavyNanos} follows its heavy runs, and {@code shortestNanos} is the shortest of them.
+   * Both are 0 until one has ended.
+   */
+  private record Cost(long meanNanos, long heavyNanos, long shortestNanos) {
+    Cost withHeavyRun(long nanos) {
+      return heavyNanos == 0
+          ? new Cost(meanNanos, nanos, nanos)
+          : new Cost(meanNanos, (heavyNanos + nanos) / 2, Math.min(shortestNanos, nanos));
+    }
+  }
 
-  private static final Cost UNKNOWN = new Cost(0, 0);
+  private static final Cost UNKNOWN = new Cost(0, 0, 0);
 
   private final Map<String, Cost> costs = new ConcurrentHashMap<>();
 
@@ -120,7 +129,9 @@ final class ShapeCosts {
      * guess, and can expect the time of its later ones if those are.
      */
     double leastTimeNanos(Permits.Permit permit, long usedNanos, double speed) {
-      double knownNanos = (double) Math.max(0, cost().heavyNanos - usedNanos);
+      Cost cost = cost();
+      // Not the mean, which one run with other constants can raise without bound.
+      double knownNanos = (double) Math.max(0, cost.shortestNanos - usedNanos);
       long rank = permit.rank();
       if (rank == 0) {
         return knownNanos / speed;
@@ -129,6 +140,9 @@ final class ShapeCosts {
           knownNanos > 0
               ? knownNanos / (double) Math.max(1, usedNanos)
               : LEAST_REST * (double) rank;
+      if (usedNanos < cost.heavyNanos) {
+        rest = Math.min(rest, (double) cost.heavyNanos / (double) Math.max(1, usedNanos) - 1);
+      }
       return rest * (double) permit.workingNanos();
     }
 
@@ -157,9 +171,7 @@ final class ShapeCosts {
         note(usedNanos);
       }
       if (heavy && (finished || (timedOut && usedNanos > cost().heavyNanos))) {
-        Cost before = cost();
-        long nanos = Math.max(1, usedNanos);
-        keep(new Cost(before.meanNanos, isKnown() ? (before.heavyNanos + nanos) / 2 : nanos));
+        keep(cost().withHeavyRun(Math.max(1, usedNanos)));
       }
       if (surprise) {
         client.surprises.decrementAndGet();
@@ -174,7 +186,7 @@ final class ShapeCosts {
       if (!noted && (!knownQuick || nanos >= QUICK_NANOS)) {
         Cost before = cost();
         long mean = before.meanNanos + (Math.min(MOST_NANOS, nanos) - before.meanNanos) / 4;
-        keep(new Cost(mean, before.heavyNanos));
+        keep(new Cost(mean, before.heavyNanos, before.shortestNanos));
       }
       noted = true;
     }

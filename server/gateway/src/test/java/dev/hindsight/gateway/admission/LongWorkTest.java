@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Permits that are few and held for long, such as those of one loop's heavy queries. */
 class LongWorkTest extends Simulation {
@@ -74,8 +75,8 @@ class LongWorkTest extends Simulation {
       latencies.add(now - arrival);
       meter.end(used, true, false);
       permit.release();
-    } else if (Gate.isHopeless(
-        meter.leastTimeNanos(permit, used, speed), age, timeoutNanos - age)) {
+    } else if (isHeldUp(meter, used, age)
+        && Gate.isHopeless(meter.leastTimeNanos(permit, used, speed), age, timeoutNanos - age)) {
       refuse(arrival);
       meter.end(used, false, false);
       permit.release();
@@ -84,6 +85,12 @@ class LongWorkTest extends Simulation {
           Math.max(0, stalledUntil - now) + SLICE * slowdown * unseenSlowdown * heavy.held(),
           () -> compute(permit, meter, used + SLICE, all, arrival));
     }
+  }
+
+  /** Models {@link Job#isHeldUp} for a query that waits whenever it does not compute. */
+  private boolean isHeldUp(ShapeCosts.Meter meter, long used, long age) {
+    long waited = age - used;
+    return waited > SECOND / 4 && (waited > used || meter.isKnownToFit(used, timeoutNanos / 4 * 3));
   }
 
   private void burst(String shape, long workNanos, int count) {
@@ -98,6 +105,10 @@ class LongWorkTest extends Simulation {
     assertTrue(latestRefusalNanos < timeoutNanos / 4 * 3, latestRefusalNanos + " ns");
   }
 
+  private void assertNoneRefusedLate() {
+    assertEquals(0, latestRefusalNanos, "the age of the latest refusal");
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 15", "4, 3", "10, 1"})
   void aBurstIsCutToWhatEndsInTime(int times, int answered) {
@@ -106,6 +117,7 @@ class LongWorkTest extends Simulation {
     slowdown = times;
     burst("shape", SECOND, 22);
     assertAllInTime();
+    assertNoneRefusedLate();
     assertEquals(answered, latencies.size());
   }
 
@@ -133,6 +145,7 @@ class LongWorkTest extends Simulation {
     slowdown = 10;
     burst("shape", SECOND, 22);
     assertAllInTime();
+    assertNoneRefusedLate();
     assertEquals(21, refused);
   }
 
@@ -155,6 +168,34 @@ class LongWorkTest extends Simulation {
   }
 
   @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void newQueriesThatWereLetInAreCarriedThrough() {
+    timeoutNanos = 21 * SECOND;
+    burst("shape", 10 * SECOND, 22);
+    assertNoneRefusedLate();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void queriesThatAreSlowedOnlyLaterAreCarriedThrough() {
+    timeoutNanos = 21 * SECOND;
+    burst("shape", SECOND, 1);
+    after(2 * SECOND, () -> slowdown = 10);
+    burst("shape", SECOND, 22);
+    assertNoneRefusedLate();
+  }
+
+  @Test
+  void oneLongRunOfAShapeGetsNoShortRunRefusedLate() {
+    burst("shape", SECOND, 1);
+    burst("shape", 40 * SECOND, 1);
+    timeoutNanos = 12 * SECOND;
+    burst("shape", SECOND, 6);
+    assertNoneRefusedLate();
+    assertAllInTime();
+  }
+
+  @Test
   void steadyOverloadLetsInOnlyWhatEndsInTime() {
     long workNanos = 3 * SECOND / 2;
     burst("shape", workNanos, 1);
@@ -164,6 +205,7 @@ class LongWorkTest extends Simulation {
     }
     run();
     assertAllInTime();
+    assertNoneRefusedLate();
     assertTrue(latencies.size() >= 40, latencies.size() + " served");
   }
 
@@ -188,7 +230,7 @@ class LongWorkTest extends Simulation {
     after(20 * SECOND, () -> latestRefusalNanos = 0);
     run();
     assertAllInTime();
-    assertEquals(0, latestRefusalNanos);
+    assertNoneRefusedLate();
     assertTrue(latencies.size() >= 45, latencies.size() + " served");
   }
 

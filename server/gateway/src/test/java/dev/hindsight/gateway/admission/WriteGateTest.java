@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class WriteGateTest {
   private static final long MILLI = 1_000_000;
@@ -120,6 +121,20 @@ class WriteGateTest {
     assertTrue(admits(gate, READS, false, 30 * TIMEOUT));
     timeACommit(gate, 10);
     assertTrue(admits(gate, READS, false, TIMEOUT));
+  }
+
+  /** Rivals on other gateways show only in their commits, of which there have been none. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void rivalsOnFourColdGatewaysAreNoMoreThanCanWinInTime() {
+    long commitNanos = 4000 * MILLI;
+    long admitted =
+        Stream.generate(() -> new WriteGate(0))
+            .limit(4)
+            .filter(each -> admits(each, READS, false, TIMEOUT))
+            .count();
+
+    assertTrue(admitted * commitNanos <= TIMEOUT, admitted + " were let in");
   }
 
   /** No gateway can know of the others' rivals as it lets its own in. One wins in each round. */
