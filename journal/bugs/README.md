@@ -6,37 +6,27 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [A ledger and keepers that are put back to before a drain start without later writes](cluster-put-back-to-before-a-drain.md)
-- [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
-- [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
-- [A nearly full copy passes its limit by over a tenth](copy-passes-its-slack.md)
-- [A gateway that is cut off from the ledger lets its first queries wait](cut-off-gateway-lets-queries-wait.md)
+- [A load that claimed its prefix ahead of a rival keeps it if it fails](contested-load-keeps-its-prefix.md)
+- [Damage that leaves a valid file is not noticed](damage-that-leaves-a-valid-file.md)
 - [A keyed repeat applies twice once its key has been forgotten](expired-key-applies-twice.md)
-- [A failed load with very many new graphs leaves homes or prefixes behind](failed-load-claims-prefixes.md)
-- [Fault runs that failed, with no cause proven](fault-seeds-not-yet-traced.md)
-- [Queries that wait for a view's fill time out](fill-waiters-time-out.md)
+- [Fault runs that miss their limits on full cores](fault-seeds-not-yet-traced.md)
 - [A forced start trusts a keeper on an old copy of its disk](forced-start-trusts-an-old-disk.md)
-- [A burst of heavy queries gets light ones refused](heavy-burst-refuses-light-queries.md)
-- [A burst of heavy queries beside light ones was let in, and timed out](heavy-burst-times-out.md)
-- [An idle gateway ignores loads, and is slow to catch up](idle-gateway-ignores-loads.md)
-- [Writes to a lagging shard commit, and get an unknown outcome](lagging-shard-gives-unknown-outcomes.md)
-- [A very large `BIND` inside an `OPTIONAL` or a joined subquery breaks the answer off](large-bind-inside-optional-breaks-off.md)
-- [A shard that fills 44% of its disk cannot be split](large-shard-cannot-be-split.md)
-- [Very large or very many writes to a hidden store still show](large-writes-to-hidden-stores-show.md)
-- [Loads wait for minutes on a filling disk](loads-wait-minutes-for-a-split.md)
-- [A query too old to refuse waits for memory in a heavy place](old-query-waits-for-memory.md)
+- [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
+- [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
+- [Changes or rollback states of over a tenth of a filling disk end before their time](large-history-gives-way-to-writes.md)
+- [A limited token can tell that a hidden store was dropped](large-writes-to-hidden-stores-show.md)
+- [A `--no-copy` store's data lies on a gateway's disk during a request](no-copy-data-in-gateway-scratch.md)
 - [Misses under overload that have no test of their own](overload-not-yet-traced.md)
-- [A token that was cut down to reading cannot settle its update](reader-cannot-settle-its-update.md)
-- [A repeat of an applied load was told that it was not applied](repeat-of-applied-load-fails.md)
-- [A retired primary stays ready, and answers from old data](retired-primary-answers-from-old-data.md)
+- [A client whose queries were refused had its writes refused too](own-queries-get-writes-refused.md)
+- [A lapsed lease stops queries for as long as most stores are stopped](paused-members-end-queries-beside-stopped-stores.md)
+- [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
+- [The replay of a `CLEAR NAMED` adds a bad load's quads again](replayed-clear-named-adds-bad-quads.md)
+- [A retired primary answers from old data for a minute](retired-primary-answers-from-old-data.md)
 - [A majority of members that is started anew leaves the old majority answering](second-ledger-leaves-the-first-answering.md)
-- [Queries timed out, and were not refused, when relays or commits fell behind (J4)](slow-ledger-gives-timeouts.md)
-- [A ledger member with 512 MB can run out of heap](small-member-runs-out-of-heap.md)
-- [Stalled downloads made an idle gateway refuse all answers over 1 MiB](stalled-downloads-refuse-others.md)
+- [A slow ledger turns the refusal of a used key into an unknown outcome](slow-ledger-makes-a-refusal-unknown.md)
+- [A cold or starved cluster refuses some requests late](starved-cluster-refuses-late.md)
 - [Two histories each answer without the other's writes until they meet](two-histories-answer-until-they-meet.md)
-- [Undoing a delete revives what a later write meant to remove, but did not find](undo-revives-what-a-later-write-did-not-find.md)
-- [A view of a cheap aggregate stays, although it is slower than its baseline](view-slower-than-baseline.md)
-- [A commit of very many new graphs holds up the ledger's readers](wide-commit-holds-the-ledger.md)
-- [Preparing a very wide query stalls other clients](wide-query-stalls-other-clients.md)
+- [A node that was added and never started holds up a restart](unstarted-node-blocks-a-restart.md)
 
 ## Not reproduced
 
@@ -45,9 +35,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## Fixed
 
 - [A write was acknowledged because its replicas had passed its version](ack-by-a-later-commit.md)
+- [`add-gateway` from an older folder chose a port that was in use](add-gateway-from-older-folder-takes-a-used-port.md)
 - [`add-node` from an older folder took the name of a node that served](add-node-from-older-folder-evicts-a-node.md)
 - [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
+- [`add-replica` waited for a replica that had been dropped](add-replica-waits-for-a-dropped-replica.md)
 - [No cold start heeded the note of a store being added](add-store-note-is-never-heeded.md)
+- [A forced start did not ask an added gateway what it had seen](added-gateway-is-not-asked-for-its-mark.md)
 - [An old ledger serves without a store that was added while the others were down](added-store-missing-from-answers.md)
 - [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
 - [In a locale with its own digits, replicas overlooked their logs](arabic-locale-hides-replica-logs.md)
@@ -58,6 +51,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The audit line of a store's replacement named one cleared graph of four](audit-of-replace-omits-cleared-graphs.md)
 - [The audit line of a large patch omitted graphs that it deleted from](audit-omits-graphs-of-large-patch.md)
 - [A 403 for an address was not audited](audit-omits-refused-service.md)
+- [The audit line of a taken graph omitted the store that took it](audit-omits-the-taking-store.md)
 - [A backup that overlapped `drop-store` restored that store's graphs into the default store](backup-during-drop-store.md)
 - [No backup ended beside frequent replacing loads](backup-fails-beside-replacing-loads.md)
 - [`backup --follow` exited after three drops](backup-follower-exits-after-drops.md)
@@ -77,6 +71,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The disruption budget counted a pod whose disk was full](budget-counts-pod-with-a-full-disk.md)
 - [A burst of joins with a hung SERVICE passed its client's share of memory](burst-of-service-joins-passes-its-share.md)
 - [A busy replica was taken for gone](busy-replica-taken-for-gone.md)
+- [Writes got 503 from stores whose replicas were only short of CPU](busy-voters-taken-for-dead.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
 - [The result cache told a token what was written to a hidden store](cache-reveals-writes-to-hidden-stores.md)
 - [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
@@ -85,14 +80,18 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`changes --follow` went on in another cluster](change-follower-crosses-into-another-cluster.md)
 - [Many readers of large updates killed the gateway](change-readers-kill-gateway.md)
 - [Readers of changes with long literals killed every node](change-readers-of-long-literals-kill-all-nodes.md)
+- [A cheap constant's lost trial took the view from a dear one](cheap-constant-ends-a-dear-view.md)
 - [The fault checker was weaker than the manual](checker-weaker-than-manual.md)
 - [Under a claimed prefix, a POST repeated across an upgrade named a graph that it had not made](claimed-repeat-names-another-graph.md)
 - [`CLEAR NAMED` rewrote the default graph of a `--no-copy` store](clear-named-rewrites-a-no-copy-store.md)
+- [A later `CLEAR NAMED` spoiled the undoing of a delete](clear-named-spoils-an-undo.md)
 - [Two idempotency keys from the command line were one](cli-idempotency-keys-collide.md)
 - [A command whose output was lost exited with 0](cli-ignores-full-output.md)
 - [A clock that was a week ahead deleted every kept state](clock-ahead-deletes-kept-states.md)
 - [One gateway's wrong clock deleted tokens](clock-ahead-deletes-tokens.md)
+- [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
 - [An old ledger gives out a version that its roll call did not hear of](cold-start-gives-an-unheard-version-again.md)
+- [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
 - [A colon in a blank label broke answers](colon-in-blank-label-breaks-answers.md)
 - [A compressed body that was cut in a header passed for whole](compressed-body-cut-in-a-header.md)
 - [Ten large DESCRIBE queries at once killed the gateway](concurrent-describes-kill-gateway.md)
@@ -109,23 +108,33 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Charts and downloads differed from their table](console-results-differ-from-the-table.md)
 - [The console showed and misjudged another user's update](console-settles-another-users-update.md)
 - [The console showed an old result under a new text](console-shows-old-result.md)
+- [A user's text went to the next token, if the gateway had not answered at sign-in](console-text-follows-after-a-failed-sign-in.md)
 - [Undo showed another user's text](console-undo-shows-another-users-text.md)
 - [A CONSTRUCT answer over 16 MiB repeated triples](construct-repeats-triples.md)
+- [`CONSTRUCT WHERE` with a search was empty from its second asking](construct-where-search-is-empty-once-cached.md)
 - [A copy refused a large `BIND`, grouping or `DISTINCT` that the stores answer](copy-keeps-computed-terms.md)
+- [A nearly full copy passed its limit by over a tenth](copy-passes-its-slack.md)
 - [A copy refused a sort that the stores answer](copy-refuses-sort-that-stores-answer.md)
 - [A crash just after a split deleted the store's changes](crash-after-split-drops-change-history.md)
 - [`CREATE GRAPH` ignored `store=` for a name used before](create-graph-ignores-store.md)
 - [Two `CREATE GRAPH`s of one name both succeeded](create-graph-race.md)
 - [A sort that had little room could not merge what it had written](crowded-sort-cannot-merge.md)
 - [A handshake that was cut was blamed on `--authority`](cut-handshake-blames-authority.md)
+- [A gateway that is cut off from the ledger lets its first queries wait](cut-off-gateway-lets-queries-wait.md)
 - [A revocation that was cut off before its key was recorded applied again](cut-off-revocation-applies-twice.md)
+- [A cut patch was applied if another followed it in an archive](cut-patch-inside-a-zip-is-applied.md)
 - [A patch that was cut after a row applied in part](cut-patch-is-applied-in-part.md)
+- [Reading a damaged backup kept its scratch file and memory](damaged-backup-leaks-its-rows.md)
 - [One damaged rollback state spread to every replica](damaged-kept-state-spreads.md)
 - [One damaged byte in the leader's log kept a follower out](damaged-leader-log-blocks-a-follower.md)
+- [A backup with a damaged manifest could never go on](damaged-manifest-ends-a-backup.md)
 - [Jena's `loadDataset` got 415 from `/sparql`](dataset-posted-to-sparql-refused.md)
+- [Patches with other forms of date applied out of order](dated-patches-still-apply-out-of-order.md)
 - [A dead gateway's right of way delayed loads after every gateway start](dead-claim-delays-writes.md)
 - [With the ledger dead, look-ups got 429](dead-ledger-gives-429.md)
+- [A node whose three relays died failed reads, although it could reach the members](dead-relays-fail-reads.md)
 - [Uploads to a silent store hold up those to healthy stores](dead-store-blocks-loads.md)
+- [One long run of a shape got its short runs refused late](dear-constant-gets-cheap-runs-refused-late.md)
 - [Errors about the default graph named a hidden store](default-graph-names-hidden-store.md)
 - [A delete from one named graph emptied the cluster](delete-from-jena-default-graph-empties-all.md)
 - [A delete was refused because of a predicate in the data](delete-refused-by-stored-predicate.md)
@@ -175,9 +184,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An expired token was given writes made after its end](expired-token-gets-later-writes.md)
 - [Exports of long literals killed the gateway](exports-of-long-literals-kill-gateway.md)
 - [Each failed start of a ledger member leaked 16 MB](failed-ledger-start-leaks.md)
+- [A failed load of very many graphs kept the prefixes that it had claimed](failed-load-claims-prefixes.md)
+- [A load that failed at its commit kept names beyond 9 MiB](failed-load-keeps-names.md)
 - [A promotion that failed left no cluster taking writes](failed-promotion-stops-both-sites.md)
+- [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A fifth member mixed its log with one that four had begun without it](fifth-member-mixes-its-log.md)
+- [Queries that wait for a view's fill time out](fill-waiters-time-out.md)
 - [Queries that waited for a view's fill became too old to refuse](fill-waiters-too-old-to-refuse.md)
+- [A folder applied v1.2.1 before v1.2, and dated patches went by their day](folder-applies-a-follow-up-patch-first.md)
 - [A folder's load gave one cause for all failed stores](folder-load-hides-unknown-outcome.md)
 - [A folder's zip files were skipped](folder-load-skips-zip-files.md)
 - [A folder's zip was skipped for another file of the same name](folder-skips-zip-with-a-namesake.md)
@@ -186,6 +200,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A forced start overlooked replicas that were ahead in shards which it did not know](forced-start-overlooks-split-replicas.md)
 - [A forced start counted an empty keeper as a witness](forced-start-trusts-an-empty-node.md)
 - [Other engines' text searches and hints gave an empty answer](foreign-predicates-answer-empty.md)
+- [A restarted gateway could not read a version from before a forgetting](forgetting-ends-past-versions.md)
+- [Forgetting predicates ran gateways out of heap](forgetting-kills-gateways.md)
 - [A multipart `POST /data` of quads invented a graph](form-of-quads-invents-graph.md)
 - [A form's `timeout` was ignored while its text waited for memory](form-timeout-ignored-while-waiting.md)
 - [Many sorts on a forwarding gateway ended it](forwarded-sorts-exhaust-gateway.md)
@@ -197,6 +213,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Seventeen function values differed from XPath's](function-values.md)
 - [Behind relays, a gateway that was cut off from one store stayed ready](gateway-cut-off-from-one-store-is-ready.md)
 - [Loads of long literals killed a gateway with many cores](gateway-died-amid-loads-of-long-literals.md)
+- [A gateway from an older folder copied a `--no-copy` store](gateway-from-older-folder-copies-no-copy-store.md)
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
 - [A gateway does not note the revocation of a token that was just made](gateway-misses-a-quick-revocation.md)
 - [A ledger lost just after an emptying could leave one graph name in two stores](graph-in-two-stores-after-emptying.md)
@@ -209,16 +226,21 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A root token that was set by hand survived its revocation](hand-set-root-survives-a-wipe.md)
 - [A provider that hung stopped every sign-in](hanging-provider-stops-sign-ins.md)
 - [Behind HAProxy 2.6 a broken answer looked whole over HTTP/2](haproxy-http2-cut-answer-looks-whole.md)
+- [A burst of heavy queries gets light ones refused](heavy-burst-refuses-light-queries.md)
+- [A burst of heavy queries beside light ones was let in, and timed out](heavy-burst-times-out.md)
 - [The heavy lane let in queries that had to time out](heavy-lane-admits-what-must-time-out.md)
 - [The heavy lane let in queries that could only time out](heavy-lane-misjudges-its-wait.md)
 - [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
 - [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
+- [Changes and rollback states ended early, even when they were small or the disk had room](history-ends-while-the-disk-has-room.md)
 - [Three queries with a popular constant stopped every cheap query of their shape](hub-makes-cheap-lookups-heavy.md)
 - [A hung pod without a gateway passed its probes](hung-pod-passes-its-probes.md)
 - [Queries that waited for a hung SERVICE killed the gateway](hung-service-kills-gateway.md)
 - [A SERVICE endpoint that hung stopped every other client's queries](hung-service-stops-look-ups.md)
 - [About a thousand idle connections exhausted a gateway's heap](idle-connections-exhaust-gateway.md)
+- [An idle gateway ignored loads, and was slow to catch up](idle-gateway-ignores-loads.md)
 - [An idle gateway followed a withdrawn policy](idle-gateway-keeps-old-policy.md)
+- [An idle gateway could not read the version before a `DROP ALL`](idle-gateway-loses-version-at-drop-all.md)
 - [Loading one file again and again pushed out the state before a bad load](idle-reloads-push-out-rollback-state.md)
 - [An interrupted `add-store` blocked every later cold start that lacked a replica](interrupted-add-store-blocks-cold-starts.md)
 - [IRI() failed for IRIs that the store holds](iri-function-rejects-stored-iris.md)
@@ -237,13 +259,16 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [With tokens, the keys that a rebuild kept could never be used](keys-end-with-tokens.md)
 - [A repeated write applied twice after a rebuild or a restore](keys-forgotten-in-rebuild-or-restore.md)
 - [N-Triples took any character into a label, and Turtle refused `<a[1]>`](labels-and-references-misread.md)
+- [Writes to a lagging shard commit, and get an unknown outcome](lagging-shard-gives-unknown-outcomes.md)
 - [A string compared without case if a subquery might bind its variable to a tag](lang-from-subquery-ignores-case.md)
 - [A language tag compared with case if its variable had a second source](lang-in-union-heeds-case.md)
 - [Strings compared without case if LANG bound their variable elsewhere](lang-variable-ignores-case.md)
 - [A very large `BIND` behind a join or a subquery broke the answer off](large-bind-behind-join-breaks-off.md)
+- [A very large `BIND` inside an `OPTIONAL` or a joined subquery broke the answer off](large-bind-inside-optional-breaks-off.md)
 - [A large deleting load failed on its second attempt](large-delete-fails-beside-unrelated-writes.md)
 - [A large PUT to an existing graph gives its store 4 s, not 60](large-put-gives-up-early.md)
 - [A large request that finds no memory for ten seconds is refused late](large-request-refused-late.md)
+- [A shard that filled 44% of its disk could not be split](large-shard-cannot-be-split.md)
 - [An update that lost 30 times got 503](lasting-conflict-gets-503.md)
 - [A replica that was ahead of the ledger joined once the versions passed its own](late-replica-joins-with-other-writes.md)
 - [A late record of a load kept a replica's log from being trimmed](late-staged-record-keeps-the-log.md)
@@ -265,7 +290,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A load fails if its shard's voters are emptied in turn](load-trusts-emptied-voters.md)
 - [Loaded datatypes filled the heap of a gateway](loaded-datatypes-exhaust-gateway.md)
 - [Forty small loads end a running query's snapshot](loads-end-running-snapshots.md)
+- [Loads waited for minutes on a filling disk](loads-wait-minutes-for-a-split.md)
 - [An Error in Ratis' log worker stopped a member for good](log-worker-error-stops-member.md)
+- [Text that had moved to disk still filled a replica's heap](long-binds-in-a-subquery-kill-replicas.md)
 - [Reading, loading or transforming long literals killed replicas and gateways](long-literals-in-answers-and-loads-kill-nodes.md)
 - [Two dozen long literals killed every replica, and again at every start](long-literals-kill-replicas-at-every-start.md)
 - [A long update's second attempt held up small updates of other data](long-rerun-stops-unrelated-updates.md)
@@ -274,8 +301,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A flood of long query texts gets some of others' look-ups refused](long-texts-crowd-out-lookups.md)
 - [Long work held an event loop for a second (J9)](long-work-holds-loop.md)
 - [After longer queries, a slowed burst of shorter ones is refused though it would end in time](longer-history-refuses-shorter-burst.md)
+- [A few longer names among numbered ones made a rebuilt copy an eighth larger](longer-names-inflate-a-copy.md)
 - [A lost default store that was once split could not be used again](lost-default-store-stuck-after-split.md)
 - [An empty ledger served, and intact replicas deleted their data](lost-ledger-serves-empty-after-drain.md)
+- [Writes to a store that had just gone got 429](lost-store-gives-429.md)
+- [An archive from macOS was loaded beside its unpacked files](mac-zip-beside-its-files-loads-twice.md)
 - [After `add-node`, no Kubernetes manifests could be made](manifests-refuse-an-added-node.md)
 - [The manifests of 1,000 nodes could not be applied](manifests-too-large-to-apply.md)
 - [Thousands of graph operations in one update took quadratic time](many-graph-operations-quadratic.md)
@@ -283,6 +313,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Requests that waited for memory timed out, while later ones were answered](memory-waiters-time-out.md)
 - [Merges wrote until the disk was full](merges-fill-the-disk.md)
 - [A mirror had no copy once another left its node](mirror-lost-when-its-store-moves.md)
+- [Shards had two numbers, and stopping nodes logged errors](misleading-messages.md)
 - [A form with no file emptied a graph or a store](multipart-without-file-empties-graph.md)
 - [A new gateway took a root token that had been replaced](new-gateway-takes-replaced-root-token.md)
 - [A gateway preferred its own older keys to the ledger's](new-sign-on-key-refused-in-outage.md)
@@ -292,7 +323,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Behind nginx an applied DELETE was answered as not applied](nginx-repeat-says-not-applied.md)
 - [Behind nginx a DELETE or a PUT applied twice](nginx-resends-delete-and-put.md)
 - [No copy was built while no planner had run](no-copies-without-planners.md)
+- [A restore or a standby copied a `--no-copy` store](no-copy-does-not-travel.md)
 - [A `--no-copy` store filled the list of graphs for good](no-copy-graphs-fill-the-list-for-good.md)
+- [A standby was emptied for good when a name left a `--no-copy` store](no-copy-name-empties-the-standby-for-good.md)
+- [A sound backup of a `--no-copy` store did not restore](no-copy-name-makes-a-backup-unrestorable.md)
 - [A `--no-copy` store's graph names and predicates lay on other stores' disks](no-copy-names-lie-on-other-disks.md)
 - [Gateways cached a `--no-copy` store's data](no-copy-store-in-cache.md)
 - [Automatic sharding moved a `--no-copy` store to another store's node](no-copy-store-is-moved-to-other-nodes.md)
@@ -300,11 +334,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Nodes that share a disk each took a quarter of it for old versions](nodes-on-one-disk-push-out-kept-states.md)
 - [A NUL in a datatype stored another literal](nul-in-datatype-changes-literal.md)
 - [Numbered patches applied as 1, 10, 11, 2](numbered-patches-apply-out-of-order.md)
+- [Texts that 0.4.0 left in a browser went to the next user](old-console-texts-go-to-the-next-user.md)
 - [An idempotency key from before 0.3.0 ends with its token](old-keys-end-with-their-token.md)
 - [An old ledger reused versions under a running gateway](old-ledger-reuses-versions.md)
 - [An old ledger undid `cluster set`](old-ledger-reverts-settings.md)
 - [A revoked token came back with an old ledger](old-ledger-revives-token.md)
 - [After a promotion, the old primary went on taking writes](old-primary-goes-on-writing.md)
+- [A query too old to refuse waited for memory in a heavy place](old-query-waits-for-memory.md)
 - [Answers by the old rules of search outlived an upgrade](old-search-answers-outlive-the-upgrade.md)
 - [Tokens of the first release shared the root token's idempotency keys](old-tokens-share-keys.md)
 - [Old versions push out the states for a rollback](old-versions-push-out-kept-states.md)
@@ -331,6 +367,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A page could not read the era](pages-cannot-read-the-era.md)
 - [A parameter beside an aggregate was refused](parameter-beside-an-aggregate-is-refused.md)
 - [A parameter made `MINUS` remove every row](parameter-makes-minus-remove-every-row.md)
+- [A read of an earlier version showed a hidden store's triples](past-version-shows-hidden-stores.md)
 - [A patch dropped a row that named another store's graph](patch-drops-a-row-for-another-store.md)
 - [A patch that released a prefix was refused for an unrelated graph](patch-that-releases-a-prefix-stops-a-copy.md)
 - [Overlapping first writes to one path, in two spellings, made two graphs](path-spellings-race.md)
@@ -338,6 +375,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A repeated pin or claim applied twice](pins-and-claims-ignore-key.md)
 - [`POST /data?format=nq` invented a graph](post-of-quads-invents-graph.md)
 - [A power cut after a bulk write spoiled its rollback state](power-cut-spoils-rollback-state.md)
+- [`promote` advised doing without writes when the standby only lacked a store](promote-advises-losing-writes.md)
 - [A promotion left out intact writes, and exited with 0](promote-drops-intact-writes.md)
 - [After a promotion or a restore, a path named another graph](promoted-standby-has-other-graph-paths.md)
 - [Behind a balancer, a DELETE whose body had no length dropped the whole graph](proxied-delete-drops-whole-graph.md)
@@ -358,6 +396,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Valid RDF/XML gave other triples](rdfxml-misread-forms.md)
 - [Reads ignored parameters that asked for another answer](read-parameters-ignored.md)
 - [A rebuild after a waiver dropped a store that had been added under a dropped store's name](readded-store-lost-after-waiver.md)
+- [A token that was cut down to reading cannot settle its update](reader-cannot-settle-its-update.md)
 - [A reader erased a gateway's audit log in 40 seconds](reader-erases-the-audit-log.md)
 - [/ready came and went while the ledger's disks were very slow](ready-flaps-with-slow-ledger-disks.md)
 - [A ready keeper had no log, and a plain restart never served](ready-keeper-has-no-log.md)
@@ -403,11 +442,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A keyed repeat of a PUT had another status than the first try](repeat-gives-other-status.md)
 - [A keyed repeat was audited as a write that never happened](repeat-is-audited-as-another-write.md)
 - [A repeated POST named a graph that it had not made](repeat-names-another-graph.md)
+- [A repeat of an applied load was told that it was not applied](repeat-of-applied-load-fails.md)
 - [A repeated patch was told that nothing was deleted](repeated-patch-gets-other-counts.md)
 - [Replacing a store conflicted with new graphs in another](replace-conflicts-with-other-store.md)
 - [Replacing a store that has a prefix dropped the copy of another that was down](replace-drops-dead-stores-copy.md)
 - [`replace` forgot the zone and the ports](replace-forgets-zone.md)
 - [Replacing a store left its graphs without a home](replace-loses-graph-homes.md)
+- [The repeat of a write that the undo runbook had replayed was refused](replayed-write-is-refused-when-repeated.md)
 - [A replica applied a lost commit in the place of a new one](replica-applies-a-lost-link.md)
 - [A large `BIND` on a scan filled a replica](replica-keeps-computed-terms.md)
 - [A lost write that was sent again got 200, and nothing was written](resent-write-ignored-after-store-is-recreated.md)
@@ -449,13 +490,17 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A search missed a word with a soft hyphen](search-misses-word-with-invisible-character.md)
 - [`+a b OR c` lost its required word](search-or-drops-a-required-word.md)
 - [A predicate that was listed twice gave each match twice](search-repeats-rows-for-repeated-predicate.md)
+- [A search's time told how common its words are in hidden stores](search-time-tells-of-hidden-words.md)
 - [A wildcard beside a comma found nothing](search-wildcard-beside-comma-finds-nothing.md)
+- [A wildcard found nothing where katakana meets Latin letters](search-wildcard-misses-katakana-names.md)
 - [`hepatitis-b*` found hepatitis A](search-wildcard-scatters-hyphenated-name.md)
 - [`a AND b OR c` dropped its last word](search-with-mixed-operators-drops-a-word.md)
 - [The token of an earlier release's rebuild lost its keys at the next rebuild](second-rebuild-drops-admins-keys.md)
 - [A second rebuild gave out the first one's versions](second-rebuild-reuses-versions.md)
 - [A second rebuild brought back half of a write that the first had dropped](second-rebuild-revives-half-of-dropped-write.md)
 - [Two splits in a row deleted the store's changes](second-split-drops-change-history.md)
+- [Undoing a second delete brought nothing back](second-undo-restores-nothing.md)
+- [Undoing a delete revived a graph whose drop an earlier repair had replayed](second-undo-revives-a-dropped-graph.md)
 - [`SERVICE` accepted malformed answers](service-bad-answer-accepted.md)
 - [One endpoint's malformed language tag dropped another's matches](service-bad-tag-spoils-keys.md)
 - [`IRI()` inside `SERVICE` ignored the base](service-base-lost.md)
@@ -463,6 +508,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A burst of SERVICE queries on an idle gateway is partly refused](service-burst-refused.md)
 - [An endpoint that chose other rows each time was taken to have cut its answer](service-choice-taken-for-limit.md)
 - [An endpoint that grew past its limit passed for whole](service-counted-before-a-load-passes-a-cut.md)
+- [An endpoint's default limit passed for growth](service-default-limit-beside-a-load-passes.md)
 - [An endpoint's default limit passed for its whole answer](service-default-limit-passes-for-whole.md)
 - [An endpoint that matched 007 to its 7, and gave back 007, was believed](service-echoes-keys.md)
 - [`SERVICE` repeated rows for 7 and 007](service-equal-keys-repeat-rows.md)
@@ -472,13 +518,16 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`SERVICE` gave rows that an endpoint which matches by value does not have](service-lookup-invents-rows.md)
 - [A `SERVICE` gave several values of `NOW` in one answer](service-now-differs-by-batch.md)
 - [An endpoint that stopped at 250 rows gave a partial answer](service-odd-cap.md)
+- [One odd key of a SERVICE lost the rows of other keys](service-odd-key-loses-other-rows.md)
 - [`SERVICE` failed on a healthy HTTP/1.0 endpoint](service-reuses-a-closed-connection.md)
 - [A SERVICE ran before the pattern that names its endpoint](service-runs-before-its-values.md)
+- [Inside `EXISTS`, a search's limit meant one thing here and another in `SERVICE`](service-search-limit-inside-exists.md)
 - [`SERVICE SILENT` gave a half-joined answer](service-silent-half-joined.md)
 - [Long SERVICE solutions at once ended a gateway](service-solutions-exhaust-gateway.md)
 - [A long answer to a string key ended the gateway](service-string-key-exhausts-gateway.md)
 - [A join with `SERVICE` missed strings that the endpoint holds with a type](service-string-keys-miss-typed-strings.md)
 - [Equal solutions of the two spellings of a string were taken for repeats](service-string-spellings-still-lose-rows.md)
+- [A join with Virtuoso lost the rows of tagged strings, booleans and unbound variables](service-to-virtuoso-loses-tagged-keys.md)
 - [Rival updates with a SERVICE no longer took turns](service-updates-lose-their-turn.md)
 - [A `SERVICE` body with `?hindsight_key` lost rows](service-variable-collides.md)
 - [`cluster set --no-copy` took a misspelt store](set-accepts-misspelt-no-copy.md)
@@ -494,11 +543,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`skip-bad` took a file with no good line from a zip](skip-bad-takes-bad-file-in-zip.md)
 - [A pause outside an event loop could end at once](sleep-ends-early.md)
 - [Slow downloads of a CONSTRUCT answer killed the gateway](slow-construct-readers-kill-gateway.md)
+- [Queries timed out, and were not refused, when relays or commits fell behind (J4)](slow-ledger-gives-timeouts.md)
 - [One client's slow downloads made a gateway refuse everybody](slow-readers-fill-light-lane.md)
 - [Six slow downloads made others' large queries time out](slow-readers-starve-large-queries.md)
 - [45 slow downloads of a 15 MB SELECT killed the gateway](slow-select-readers-kill-gateway.md)
 - [Two slowly sent updates got others' long answers refused](slow-uploads-refuse-long-answers.md)
 - [Five tiny loads with `keep-labels` ended a store's kept states](small-loads-of-labels-end-kept-states.md)
+- [A ledger member with 512 MB can run out of heap](small-member-runs-out-of-heap.md)
 - [A small restore of all stores kept no state for a rollback](small-restore-keeps-no-state.md)
 - [A small load gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
 - [A clear keeps no state for what several small writes add just before its commit](small-writes-before-clear-not-counted.md)
@@ -516,6 +567,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A load that was slow to commit had a copy rebuilt twice](staged-load-wears-out-two-copies.md)
 - [The cache served a deleted value after a change of replica](stale-cache-after-failover.md)
 - [A stalled audit disk raised no alert, and a restart lost its lines without trace](stalled-audit-disk-loses-lines-unnoticed.md)
+- [Stalled downloads made an idle gateway refuse all answers over 1 MiB](stalled-downloads-refuse-others.md)
 - [One client's stalled downloads could take a gateway's whole account](stalled-downloads-take-all-memory.md)
 - [A standby put the graph of a store that was added again in the default store](standby-misplaces-graphs-of-readded-store.md)
 - [A standby stopped at a gap in which a prefix went to another store](standby-stops-at-moved-prefix.md)
@@ -533,6 +585,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A store that gave a stray back could not be rolled back to before that](stray-repair-ends-rollback.md)
 - [The repair of stray graphs took the home of healthy ones](stray-repair-unlists-other-graphs.md)
 - [A sound zip was refused as damaged](streamed-zip-called-damaged.md)
+- [A name that was taken under a prefix stayed in its old store on a standby](taken-name-stays-on-the-standby.md)
 - [Archives, and ontologies that are no RDF, got a parser's error](tar-and-owl-files-get-wrong-advice.md)
 - [No alert fired while half of all queries timed out](timeouts-raise-no-alert.md)
 - [The half-close of TLS cancelled nothing](tls-half-close-cancels-nothing.md)
@@ -546,10 +599,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A type map's context still reached inner nodes in two forms](type-map-context-still-leaks.md)
 - [A rollback that was not applied had claimed a prefix](unapplied-rollback-claims-prefixes.md)
 - [A keeper vouched for a damaged log, and a write was lost](unchecked-keeper-log-loses-write.md)
+- [An undelete counted a rolled-back write if that had changed another store too](undelete-counts-a-rolled-back-write-to-two-stores.md)
 - [Undoing a delete refilled a restricted graph in the default store](undelete-follows-graph-into-default-store.md)
 - [Undoing a delete revived a graph that was dropped before the upgrade](undelete-revives-graph-dropped-before-upgrade.md)
 - [`cluster init` took a host name that no client could use](underscore-in-host-name-breaks-clients.md)
 - [After a rollback, undoing an earlier delete brought nothing back](undo-after-a-rollback-restores-nothing.md)
+- [An undo after an upgrade silently revived a triple](undo-after-upgrade-revives-a-delete.md)
+- [Undoing a delete revived what a later write meant to remove, but did not find](undo-revives-what-a-later-write-did-not-find.md)
+- [An undo revived a triple that a later template had deleted](undo-revives-what-a-pattern-deleted.md)
 - [Undoing a `DROP ALL` put a restricted store's graphs in the default store](undo-runbook-moves-graphs-to-default-store.md)
 - [Undoing a delete revived graphs that later writes had dropped or replaced](undo-runbook-revives-replaced-data.md)
 - [The key of an undone write counted again after a promotion or a restore](undone-key-vouches-again.md)
@@ -572,6 +629,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A view drew one random number for all groups](view-draws-one-random-number-for-all-groups.md)
 - [A view compared language tags with their case](view-drops-rows-of-language-filter.md)
 - [Filling sixteen views killed a gateway](view-fills-kill-gateway.md)
+- [A view kept the rows of a dropped graph for good](view-keeps-forgotten-predicate.md)
+- [A view of a cheap aggregate stays, although it is slower than its baseline](view-slower-than-baseline.md)
 - [On full cores, a waiter's 429 took over a second](waiters-refused-late-on-full-cores.md)
 - [A large form that had to wait was refused, for a failure of a sound disk](waiting-form-loses-its-text.md)
 - [A waiting ledger gave STORE_UNREACHABLE with no store's name](waiting-ledger-blames-unnamed-store.md)
@@ -587,7 +646,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A waived store came back without a write whose key the rebuild had kept](waiver-ends-without-a-proven-write.md)
 - [A token worked again if only a waived store had noted its revocation](waiver-revives-token.md)
 - [Nothing was served while stray graphs could not be repaired](waiver-stops-upgraded-cluster.md)
+- [A commit of very many new graphs held a ledger member's event loop](wide-commit-holds-the-ledger.md)
+- [A load of very many graphs could not commit beside a steady rival](wide-load-starves-beside-new-graphs.md)
+- [Forty paths, or 450 aggregates, killed a gateway](wide-queries-kill-gateway.md)
+- [Preparing a very wide query stalled other clients](wide-query-stalls-other-clients.md)
 - [An upsert into thousands of new graphs conflicted with itself](wide-write-conflicts-with-itself.md)
+- [A wildcard's patches applied 10 before 2 if anything else was listed](wildcard-patches-still-apply-10-before-2.md)
 - [A gateway that lost its folder shows metrics to its revoked root token while the ledger is down](wiped-gateway-shows-metrics-to-revoked-root.md)
 - [A worn copy was replaced by a peer's worn copy, again and again](worn-copy-replaced-by-worn-copy.md)
 - [Deletes ignored `store`, `using-graph-uri` and `delete`](write-parameters-not-heeded.md)
@@ -598,9 +662,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A clock that was ahead deleted every replica's changes](wrong-clock-deletes-change-history.md)
 - [One gateway's wrong clock spoiled the stored sign-on keys](wrong-clock-spoils-sign-on-keys.md)
 - [An XML entity lost its characters beyond U+FFFF](xml-entities-lose-characters.md)
+- [A server's error message in XML replaced a store](xml-error-page-replaces-a-store.md)
 - [A compressed file whose last members were zeros loaded in part](zeroed-compressed-file-loads-in-part.md)
 - [Files of a zip were skipped without notice](zip-files-skipped-without-notice.md)
 - [A damaged zip loaded in part](zip-loads-in-part.md)
 - [A zip's patches changed order with the name of their folder](zip-patch-order-depends-on-its-folder.md)
+- [The order of an archive's patches depended on how it was packed](zip-patch-order-depends-on-packing.md)
 - [A zip's patches of one number were reordered](zipped-patches-of-one-day-are-reordered.md)
 - [The manual misdescribed how times without a zone compare](zoneless-time-compares.md)

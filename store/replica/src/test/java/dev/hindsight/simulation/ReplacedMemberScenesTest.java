@@ -146,6 +146,19 @@ class ReplacedMemberScenesTest extends Scene {
 
   /** As a node does that has started on another cluster's disk, until it has set that aside. */
   @Test
+  @ExpectedToFail("The stopped stores may have been sealed while they were silent")
+  void soDoTheyOnceSilentOnesTurnOutToBeStopped() {
+    begin("a b c");
+    kill("ab");
+    cutOff("ab");
+    simulator.run(20_000);
+    simulator.mendNetwork();
+    simulator.run(5_000);
+
+    assertTrue(takesASnapshot());
+  }
+
+  @Test
   void oneKeeperThatNamesALaterEraForAMomentEndsNoLease() {
     begin("abc");
     cluster

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class DoubtfulUpdateTest {
@@ -41,6 +42,24 @@ class DoubtfulUpdateTest {
 
       assertEquals("WRITE_OUTCOME_UNKNOWN", reply.json().path("outcome").asText(), reply.body());
       assertTrue(commits.get() > 2, "it was run again");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aUsedKeyIsRefusedThoughItsCommitWasSentTwice(@TempDir Path folder) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      cluster.gateway().with("Idempotency-Key", "k").update("INSERT DATA { [] a 1 }").ok();
+      AtomicInteger commits = new AtomicInteger();
+      Runnable loseFirst =
+          () -> {
+            if (commits.incrementAndGet() == 1) {
+              throw new HindsightException(ErrorCode.NODE_UNREACHABLE, "no reply in time");
+            }
+          };
+      cluster.toLedger = network -> new BeforeCommits(network, loseFirst);
+      Client keyed = cluster.gateway().with("Idempotency-Key", "k");
+      assertEquals(400, keyed.update("INSERT DATA { [] a 2 }").status());
     }
   }
 }
