@@ -4,6 +4,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Open
 
+- [A forced start does not ask an added gateway what it has seen](added-gateway-is-not-asked-for-its-mark.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [A ledger and keepers that are put back to before a drain start without later writes](cluster-put-back-to-before-a-drain.md)
 - [A load that claimed its prefix ahead of a rival keeps it if it fails](contested-load-keeps-its-prefix.md)
@@ -40,7 +41,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
 - [`add-replica` waited for a replica that had been dropped](add-replica-waits-for-a-dropped-replica.md)
 - [No cold start heeded the note of a store being added](add-store-note-is-never-heeded.md)
-- [A forced start did not ask an added gateway what it had seen](added-gateway-is-not-asked-for-its-mark.md)
 - [An old ledger serves without a store that was added while the others were down](added-store-missing-from-answers.md)
 - [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
 - [In a locale with its own digits, replicas overlooked their logs](arabic-locale-hides-replica-logs.md)
@@ -592,6 +592,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A token named like a secret hid its user in the audit log](token-name-hides-its-user-in-the-audit.md)
 - [A repeated revocation ended the successor too](token-requests-ignore-idempotency-key.md)
 - [The fault checker could not judge answers beside many writes in doubt](too-many-writes-in-doubt.md)
+- [A stopped gateway's trials kept their memory](trials-outlive-their-gateway.md)
 - [`drain` said "holds nothing" of a node that held shards](two-drains-fill-each-other.md)
 - [Two rebuilds at once could both fail, or print a token that did not work](two-rebuilds-at-once.md)
 - [Of two long SERVICE solutions at once, one was refused](two-service-solutions-refused.md)

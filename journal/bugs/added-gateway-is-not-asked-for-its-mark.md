@@ -1,9 +1,9 @@
-# A forced start did not ask an added gateway what it had seen
+# A forced start does not ask an added gateway what it has seen
 
-Status: fixed
+Status: open
 
 - **Found by** a tester of the changes to the ledger.
 - **How it showed.** A store answered without a write that a gateway from `add-gateway` had acknowledged, although that gateway was running.
-- **Cause.** A member took the gateways from its own `cluster.json`.
-- **Fix.** It also asks each node that a heard log locates and gives no shard. A gateway that every such log predates is still unknown, unless the member's file has it.
-- **Test.** `AddressWatchTest.aLayoutTellsOfAGatewayThatTheMembersFileLacks`, which needs the fix's own method; the case was seen to fail, and then hold, on real processes.
+- **Cause.** A member takes the gateways from its own `cluster.json`.
+- **What was tried.** Members also asked each node that a heard log locates and gives no shard. The case then held on real processes, but all of `RebuildTokensTest` failed, probably since nodes that never started were awaited as gateways. It was taken back. Gateways should introduce themselves, as replicas do.
+- **Test.** `HighWaterScenesTest.norIfTheGatewayWasAddedLater`, expected to fail.

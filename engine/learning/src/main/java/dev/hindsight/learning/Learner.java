@@ -321,6 +321,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
       thread.execute(() -> log.exchange(System.nanoTime()));
     }
     thread.close();
+    laboratory.stop();
     planning.shutdown();
     widePlanning.shutdown();
   }

@@ -130,18 +130,4 @@ final class AddressWatch implements AutoCloseable {
   public void close() {
     closed = true;
   }
-
-  /** The nodes that these layouts locate but give no shard, apart from some known ones. */
-  static List<String> addedGateways(List<Layout> layouts, List<String> known) {
-    return layouts.stream()
-        .flatMap(
-            layout ->
-                layout.addresses().keySet().stream()
-                    .filter(
-                        node ->
-                            layout.shards().stream()
-                                .noneMatch(shard -> shard.nodes().contains(node))))
-        .filter(node -> !known.contains(node))
-        .toList();
-  }
 }

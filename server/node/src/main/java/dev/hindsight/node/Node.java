@@ -240,11 +240,11 @@ public final class Node {
   }
 
   private void startLedger(Path folder, NettyNetwork network, Venue venue) {
-    CopyOnWriteArrayList<String> gateways =
-        new CopyOnWriteArrayList<>(config.namesWith(Role.GATEWAY));
     // A local cluster has one locked folder for each name, so it cannot have a second ledger.
     Safeguards safeguards =
-        new Safeguards(gateways, venue == Venue.OWN_MACHINE ? Safeguards.USUAL_LEASE_MILLIS : 0);
+        new Safeguards(
+            config.namesWith(Role.GATEWAY),
+            venue == Venue.OWN_MACHINE ? Safeguards.USUAL_LEASE_MILLIS : 0);
     CopyOnWriteArrayList<String> replicaNodes =
         new CopyOnWriteArrayList<>(config.namesWith(Role.REPLICA));
     LedgerServer member =
@@ -256,12 +256,7 @@ public final class Node {
                 config.namesWith(Role.LEDGER),
                 replicaNodes,
                 config.firstLayout(),
-                layouts -> {
-                  AddressWatch.beforeColdStart(layouts, self, network);
-                  gateways.addAllAbsent(
-                      AddressWatch.addedGateways(
-                          layouts, config.nodes().stream().map(NodeConfig::name).toList()));
-                },
+                layouts -> AddressWatch.beforeColdStart(layouts, self, network),
                 safeguards));
     meet =
         (node, address) -> {

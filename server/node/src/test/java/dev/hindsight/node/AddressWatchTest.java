@@ -1,11 +1,9 @@
 package dev.hindsight.node;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.LayoutChange.SetAddress;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.NodeConfig;
@@ -33,16 +31,5 @@ class AddressWatchTest {
               () -> AddressWatch.beforeColdStart(List.of(here, elsewhere), self, network));
       assertTrue(refusal.getMessage().contains("replaced by 127.0.0.1:2"));
     }
-  }
-
-  @Test
-  void aLayoutTellsOfAGatewayThatTheMembersFileLacks() {
-    Layout layout =
-        Layout.EMPTY
-            .with(new LayoutChange.AddStore("a", List.of(List.of("replica"))))
-            .with(new SetAddress("replica", "127.0.0.1:1"))
-            .with(new SetAddress("m", "127.0.0.1:2"))
-            .with(new SetAddress("added", "127.0.0.1:3"));
-    assertEquals(List.of("added"), AddressWatch.addedGateways(List.of(layout), List.of("m")));
   }
 }

@@ -8,8 +8,10 @@ import dev.hindsight.catalog.LayoutChange.AddVoter;
 import dev.hindsight.catalog.LayoutChange.DropNode;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.replica.SimulatedNode;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * So many disks are lost, old or out of reach that only gateways know how far the ledger had got.
@@ -88,6 +90,16 @@ class HighWaterScenesTest extends Scene {
     start("b");
     assertServes();
     assertTrue(isExecuted(request));
+  }
+
+  @Test
+  @ExpectedToFail("A member asks only the gateways in its own file")
+  void norIfTheGatewayWasAddedLater() {
+    loseAWriteToAnOldDisk();
+    cluster.gatewaysInFile = List.of();
+    cluster.putBack(cluster.emptyLedger());
+
+    assertContains("--without G", force("", "b"));
   }
 
   @Test

@@ -45,6 +45,9 @@ final class SimulatedCluster {
   static final String OPERATOR = "O";
   static final List<String> GATEWAYS = List.of(GATEWAY, STAGING_GATEWAY, OPERATOR);
 
+  /** Those that a member finds in its {@code cluster.json} when it starts. */
+  List<String> gatewaysInFile = GATEWAYS;
+
   record Gateway(LedgerClient ledger, Committer committer) {}
 
   private record Seat(Simulator.Host host, Member member, SimulatedRaft raft) {}
@@ -201,7 +204,7 @@ final class SimulatedCluster {
             host::soon,
             () -> simulator.nowMillis() + clockError,
             simulator.random,
-            new Safeguards(GATEWAYS, simulator.leaseMillis));
+            new Safeguards(gatewaysInFile, simulator.leaseMillis));
     Member member = new Member(setup, raft, plan.cramped() ? 600 : Machine.RECENT_BYTES);
     host.serve(Service.LEDGER, member);
     member.start();
