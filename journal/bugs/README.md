@@ -14,6 +14,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A forced start trusts a keeper on an old copy of its disk](forced-start-trusts-an-old-disk.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
+- [After a kill, HAProxy closed two connections with no 502](haproxy-closes-without-502.md)
 - [Changes or rollback states of over a tenth of a filling disk end before their time](large-history-gives-way-to-writes.md)
 - [A limited token can tell that a hidden store was dropped](large-writes-to-hidden-stores-show.md)
 - [A `--no-copy` store's data lies on a gateway's disk during a request](no-copy-data-in-gateway-scratch.md)
