@@ -6,10 +6,10 @@ import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.RandomFile;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermTable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +62,7 @@ public final class LastRows implements AutoCloseable {
   private final @Nullable Partition[] partitions = new Partition[1 << PARTITION_BITS];
   private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
   private final Slice key = new Slice();
-  private @Nullable RandomAccessFile file;
+  private @Nullable RandomFile file;
   private long fileBytes;
   private long heldBytes;
 
@@ -116,12 +116,9 @@ public final class LastRows implements AutoCloseable {
   private Block write(Encoder rows) {
     try {
       if (file == null) {
-        Path path = Files.createTempFile(Files.createDirectories(scratch), "rows-", "");
-        file = new RandomAccessFile(path.toFile(), "rw");
-        Files.delete(path);
+        file = RandomFile.temporary(Files.createDirectories(scratch), "rows-");
       }
-      file.seek(fileBytes);
-      file.write(rows.array(), 0, rows.size());
+      file.write(fileBytes, rows.array(), 0, rows.size());
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }
@@ -132,8 +129,7 @@ public final class LastRows implements AutoCloseable {
   private Decoder read(Block block) {
     try {
       byte[] bytes = new byte[block.length];
-      requireNonNull(file).seek(block.offset);
-      file.readFully(bytes);
+      requireNonNull(file).read(block.offset, bytes, 0, bytes.length);
       if (Checksums.of(bytes, bytes.length) != block.checksum) {
         throw new IOException("a scratch file in " + scratch + " was damaged");
       }

@@ -1,10 +1,9 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.RandomFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ final class BlockText implements Closeable {
 
   private final Path directory;
   private final Encoder start = new Encoder();
-  private @Nullable RandomAccessFile rest;
+  private @Nullable RandomFile rest;
   private int size;
 
   BlockText(Path directory) {
@@ -36,18 +35,16 @@ final class BlockText implements Closeable {
   void append(byte[] array, int offset, int length) throws IOException {
     int kept = Math.min(length, MOST_IN_HEAP - start.size());
     start.raw(array, offset, kept);
-    for (int at = kept; at < length; at += MOST_IN_HEAP) {
-      rest().write(array, offset + at, Math.min(MOST_IN_HEAP, length - at));
+    if (kept < length) {
+      rest().write(size + kept - start.size(), array, offset + kept, length - kept);
     }
     size += length;
   }
 
-  private RandomAccessFile rest() throws IOException {
+  private RandomFile rest() throws IOException {
     if (rest == null) {
       // Named like a segment, so that it is cleared away if the process dies just here.
-      Path path = Segment.newPath(directory);
-      rest = new RandomAccessFile(path.toFile(), "rw");
-      Files.delete(path);
+      rest = RandomFile.temporary(Segment.newPath(directory));
     }
     return rest;
   }
@@ -56,13 +53,13 @@ final class BlockText implements Closeable {
   void moveTo(StoredFile.Output output) throws IOException {
     output.buffer().raw(start.array(), 0, start.size());
     if (size > start.size()) {
-      rest().seek(0);
+
       for (int at = start.size(); at < size; at += MOST_IN_HEAP) {
         int length = Math.min(MOST_IN_HEAP, size - at);
-        rest().readFully(start.array(), 0, length);
+        rest().read(at - start.size(), start.array(), 0, length);
         output.buffer().raw(start.array(), 0, length);
       }
-      rest().setLength(0);
+      rest().clear();
     }
     start.clear();
     size = 0;

@@ -5,10 +5,10 @@ import static dev.hindsight.storage.PageCache.PAGE_BYTES;
 
 import dev.hindsight.core.Checksums;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.RandomFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -21,21 +21,21 @@ final class CheckedPages implements PagedFile.Source {
   private static final int CHUNK_BYTES = 64 * PAGE_BYTES;
 
   private final Path path;
-  private final FileChannel channel;
+  private final RandomFile source;
   private final long size;
   private final int[] checksums;
   private volatile @Nullable HindsightException damage;
 
-  /** Takes over the open channel of a file that was found to have this checksum. */
-  CheckedPages(Path path, FileChannel channel, int checksum) throws IOException {
+  /** Takes over an open file that was found to have this checksum. */
+  CheckedPages(Path path, RandomFile source, int checksum) throws IOException {
     this.path = path;
-    this.channel = channel;
-    size = channel.size() - StoredFile.FOOTER_BYTES;
+    this.source = source;
+    size = source.size() - StoredFile.FOOTER_BYTES;
     checksums = new int[Math.toIntExact(Math.ceilDiv(size, PAGE_BYTES))];
     CRC32C whole = new CRC32C();
     ByteBuffer chunk = ByteBuffer.allocate(CHUNK_BYTES);
     for (long at = 0; at < size; at += CHUNK_BYTES) {
-      StoredFile.read(path, channel, at, chunk.clear().limit(length(at, CHUNK_BYTES)));
+      StoredFile.read(path, source, at, chunk.clear().limit(length(at, CHUNK_BYTES)));
       for (int start = 0; start < chunk.limit(); start += PAGE_BYTES) {
         checksums[(int) ((at + start) >>> PAGE_BITS)] =
             Checksums.of(chunk.slice(start, length(at + start, PAGE_BYTES)));
@@ -63,7 +63,7 @@ final class CheckedPages implements PagedFile.Source {
     long at = (long) page << PAGE_BITS;
     HindsightException found;
     try {
-      StoredFile.read(path, channel, at, slot.limit(length(at, PAGE_BYTES)));
+      StoredFile.read(path, source, at, slot.limit(length(at, PAGE_BYTES)));
       if (Checksums.of(slot) == checksums[page]) {
         return;
       }
@@ -85,7 +85,7 @@ final class CheckedPages implements PagedFile.Source {
   @Override
   public void close() {
     try {
-      channel.close();
+      source.close();
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

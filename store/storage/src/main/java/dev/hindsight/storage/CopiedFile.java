@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.RandomFile;
 import dev.hindsight.core.Slice;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -10,7 +11,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,8 +61,8 @@ final class CopiedFile implements SegmentBytes {
    */
   @SuppressWarnings("MustBeClosedChecker") // Closing the copy closes its arena.
   static @Nullable CopiedFile read(
-      Path path, FileChannel channel, int checksum, long reserved, Room room) throws IOException {
-    long bytes = channel.size() - StoredFile.FOOTER_BYTES;
+      Path path, RandomFile source, int checksum, long reserved, Room room) throws IOException {
+    long bytes = source.size() - StoredFile.FOOTER_BYTES;
     if (!room.has(bytes)) {
       return null;
     }
@@ -71,7 +71,7 @@ final class CopiedFile implements SegmentBytes {
         new CopiedFile(SegmentMemory.allocate(bytes, arena), arena, new AtomicLong(reserved));
     boolean filled = false;
     try {
-      filled = copy.fill(path, channel, checksum, room);
+      filled = copy.fill(path, source, checksum, room);
       return filled ? copy : null;
     } finally {
       if (!filled) {
@@ -80,14 +80,14 @@ final class CopiedFile implements SegmentBytes {
     }
   }
 
-  private boolean fill(Path path, FileChannel channel, int checksum, Room room) throws IOException {
+  private boolean fill(Path path, RandomFile source, int checksum, Room room) throws IOException {
     CRC32C actual = new CRC32C();
     for (long at = 0; at < size(); at += CHUNK_BYTES) {
       if (!room.has(size() - at)) {
         return false;
       }
       ByteBuffer chunk = memory.asSlice(at, Math.min(CHUNK_BYTES, size() - at)).asByteBuffer();
-      actual.update(StoredFile.read(path, channel, at, chunk));
+      actual.update(StoredFile.read(path, source, at, chunk));
     }
     StoredFile.requireChecksum(path, actual, checksum);
     return true;

@@ -1,9 +1,9 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.RandomFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -62,33 +62,33 @@ final class SegmentMemory {
    * @param lasting whether it is worth spare memory, which cannot be taken back
    */
   static SegmentBytes open(Path path, int checksum, boolean lasting) throws IOException {
-    FileChannel channel = FileChannel.open(path);
+    RandomFile source = RandomFile.toRead(path);
     SegmentBytes opened = null;
     try {
-      channel.force(true);
-      long bytes = channel.size() - StoredFile.FOOTER_BYTES;
+      source.sync();
+      long bytes = source.size() - StoredFile.FOOTER_BYTES;
       if (reserve(bytes)) {
-        opened = CopiedFile.read(path, channel, checksum, bytes, _ -> true);
+        opened = CopiedFile.read(path, source, checksum, bytes, _ -> true);
       } else if (lasting && mayUseSpareMemory()) {
-        opened = CopiedFile.read(path, channel, checksum, 0, SpareMemory::has);
+        opened = CopiedFile.read(path, source, checksum, 0, SpareMemory::has);
       }
       opened =
-          opened != null ? opened : new PagedFile(new CheckedPages(path, channel, checksum), PAGES);
+          opened != null ? opened : new PagedFile(new CheckedPages(path, source, checksum), PAGES);
       return opened;
     } finally {
       if (!(opened instanceof PagedFile)) {
-        channel.close();
+        source.close();
       }
     }
   }
 
   /** Opens a file that is only passed on, and so takes none of the budget for copies. */
   static SegmentBytes openPaged(Path path, int checksum) throws IOException {
-    FileChannel channel = FileChannel.open(path);
+    RandomFile source = RandomFile.toRead(path);
     try {
-      return new PagedFile(new CheckedPages(path, channel, checksum), PAGES);
+      return new PagedFile(new CheckedPages(path, source, checksum), PAGES);
     } catch (IOException | RuntimeException failure) {
-      channel.close();
+      source.close();
       throw failure;
     }
   }

@@ -4,14 +4,13 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.RandomFile;
 import dev.hindsight.core.Release;
-import java.io.FileOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -45,8 +44,8 @@ final class StoredFile {
     }
     // Not through a mapping, which faults on a file that has shrunk, nor through a channel,
     // which would turn an interrupt into a failure of the disk.
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
-      long covered = file.length() - FOOTER_BYTES;
+    try (RandomFile file = RandomFile.toRead(path)) {
+      long covered = file.size() - FOOTER_BYTES;
       if (covered < HEADER_BYTES) {
         throw damaged(path, "it is cut short");
       }
@@ -54,21 +53,26 @@ final class StoredFile {
       byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, covered)];
       for (long left = covered; left > 0; left -= buffer.length) {
         int length = (int) Math.min(buffer.length, left);
-        file.readFully(buffer, 0, length);
+        file.read(covered - left, buffer, 0, length);
         checksum.update(buffer, 0, length);
       }
-      requireChecksum(path, checksum, Integer.reverseBytes(file.readInt()));
-      file.seek(0);
-      if (Integer.reverseBytes(file.readInt()) != marker) {
+      requireChecksum(path, checksum, intAt(file, covered));
+      if (intAt(file, 0) != marker) {
         throw damaged(path, "it is another kind of file");
       }
-      int format = Integer.reverseBytes(file.readInt());
+      int format = intAt(file, Integer.BYTES);
       if (format < 1) {
         throw damaged(path, "it has no format");
       }
       Release.requireKnownFormat(path, format, FORMAT);
       return (int) checksum.getValue();
     }
+  }
+
+  private static int intAt(RandomFile file, long position) throws IOException {
+    byte[] bytes = new byte[Integer.BYTES];
+    file.read(position, bytes, 0, bytes.length);
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt();
   }
 
   /** Checks a small file, and reads it whole. */
@@ -79,12 +83,11 @@ final class StoredFile {
   }
 
   /** Fills a buffer from a place in a file, and returns it ready to be read. */
-  static ByteBuffer read(Path path, FileChannel channel, long at, ByteBuffer into)
-      throws IOException {
-    while (into.hasRemaining()) {
-      if (channel.read(into, at + into.position()) < 0) {
-        throw damaged(path, "it is cut short");
-      }
+  static ByteBuffer read(Path path, RandomFile file, long at, ByteBuffer into) throws IOException {
+    try {
+      file.read(at + into.position(), into);
+    } catch (EOFException _) {
+      throw damaged(path, "it is cut short");
     }
     return into.flip();
   }
@@ -101,7 +104,7 @@ final class StoredFile {
 
   /** Writes a file from front to back. */
   static final class Output implements AutoCloseable {
-    private final FileOutputStream file;
+    private final RandomFile file;
     private final CRC32C checksum = new CRC32C();
     private final Encoder buffer = new Encoder(BUFFER_BYTES);
     private long drained;
@@ -111,7 +114,8 @@ final class StoredFile {
     Maintenance.Work checkRoom = () -> {};
 
     Output(Path path, int marker) throws IOException {
-      file = new FileOutputStream(path.toFile());
+      file = RandomFile.toWrite(path);
+      file.clear();
       buffer.fixed((long) FORMAT << Integer.SIZE | marker);
     }
 
@@ -130,16 +134,16 @@ final class StoredFile {
 
     void finish() throws IOException {
       drain();
-      file.write(buffer.fixed(checksum.getValue()).array(), 0, FOOTER_BYTES);
+      file.write(drained, buffer.fixed(checksum.getValue()).array(), 0, FOOTER_BYTES);
     }
 
     private void drain() throws IOException {
       checksum.update(buffer.array(), 0, buffer.size());
-      file.write(buffer.array(), 0, buffer.size());
+      file.write(drained, buffer.array(), 0, buffer.size());
       drained += buffer.size();
       buffer.clear();
       if (drained - synced >= MOST_UNSYNCED_BYTES) {
-        file.getFD().sync();
+        file.sync();
         synced = drained;
       }
     }

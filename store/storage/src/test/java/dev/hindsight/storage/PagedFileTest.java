@@ -3,11 +3,11 @@ package dev.hindsight.storage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.RandomFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -36,7 +36,7 @@ class PagedFileTest {
             NativeMemory.allocate((long) SLOTS * PageCache.PAGE_BYTES, Arena.ofAuto()), _ -> true);
     PagedFile file =
         new PagedFile(
-            new CheckedPages(path, FileChannel.open(path), (int) checksum.getValue()), cache);
+            new CheckedPages(path, RandomFile.toRead(path), (int) checksum.getValue()), cache);
 
     IntStream.range(0, 4)
         .mapToObj(

@@ -7,28 +7,26 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.RandomFile;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Fetches a shard as it was at an earlier version, from any replica that has kept it. */
 record KeptReader(Network network, Shard shard, long version, Catalog now, Runnable check) {
-  /** Leaves a segment in the file, or nothing for an empty shard. It blocks. */
-  void fetchInto(Path file) throws IOException {
+  /** Leaves a segment in the file, or says false for an empty shard. It blocks. */
+  boolean fetchInto(Path file) throws IOException {
     ReplicaWait waiting = new ReplicaWait(shard);
     HindsightException failure;
     do {
       failure = null;
       for (String node : shard.nodes()) {
         try {
-          fetch(node, file);
-          return;
+          return fetch(node, file);
         } catch (HindsightException own) {
           check.run();
           waiting.heard(node, own);
@@ -40,9 +38,10 @@ record KeptReader(Network network, Shard shard, long version, Catalog now, Runna
     throw Committer.notApplied(requireNonNull(failure));
   }
 
-  private void fetch(String node, Path file) throws IOException {
+  private boolean fetch(String node, Path file) throws IOException {
     long reading = ThreadLocalRandom.current().nextLong();
-    try (OutputStream out = Files.newOutputStream(file)) {
+    try (RandomFile out = RandomFile.toWrite(file)) {
+      out.clear();
       boolean more = true;
       for (long page = 0; more; page++) {
         check.run();
@@ -56,8 +55,10 @@ record KeptReader(Network network, Shard shard, long version, Catalog now, Runna
                     network.call(
                         node, Service.REPLICA, request, ReplicaRequest.ReadKept.PATIENCE_MILLIS)));
         more = in.bool();
-        out.write(in.bytes());
+        byte[] bytes = in.bytes();
+        out.write(out.size(), bytes, 0, bytes.length);
       }
+      return out.size() > 0;
     }
   }
 }

@@ -130,8 +130,7 @@ final class LoadSegments {
   void insertKept(Shard shard, long version, Catalog now, Runnable check) {
     try {
       Path file = Files.createDirectories(folder).resolve("kept-" + shard.id());
-      new KeptReader(workshop.network(), shard, version, now, check).fetchInto(file);
-      if (Files.size(file) == 0) {
+      if (!new KeptReader(workshop.network(), shard, version, now, check).fetchInto(file)) {
         return;
       }
       Predicate<Term> taken = Strays.takenSince(now, shard.store(), version);

@@ -3,6 +3,7 @@ package dev.hindsight.writer;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScratchCipher;
 import dev.hindsight.wire.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,7 +76,7 @@ final class LoadWorkshop implements AutoCloseable {
   }
 
   Path folderOf(long load) {
-    return scratch.resolve(FILE_PREFIX + Long.toHexString(load));
+    return ScratchCipher.folder(scratch, FILE_PREFIX + Long.toHexString(load));
   }
 
   /** Admits a load, which another thread may abort from then on. */

@@ -3,13 +3,13 @@ package dev.hindsight.writer;
 import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.RandomFile;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.SegmentBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -74,6 +74,7 @@ final class SpilledQuads {
 
   private final Path file;
   private final List<Written> blocks = new ArrayList<>();
+  private long bytes;
   private long quads;
 
   SpilledQuads(Path file) {
@@ -86,11 +87,10 @@ final class SpilledQuads {
 
   /** Writes a block and empties it. */
   void append(Block block) throws IOException {
-    try (var output =
-        Files.newOutputStream(file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)) {
-
-      output.write(block.bytes.array(), 0, block.size());
+    try (RandomFile output = RandomFile.toWrite(file)) {
+      output.write(bytes, block.bytes.array(), 0, block.size());
     }
+    bytes += block.size();
     blocks.add(new Written(block.size(), Checksums.of(block.bytes.array(), block.size())));
     quads += block.quads;
     block.clear();
@@ -105,7 +105,8 @@ final class SpilledQuads {
     Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
     Slice next = new Slice();
     Slice buffer = new Slice();
-    try (InputStream input = Files.newInputStream(file)) {
+    try (RandomFile open = RandomFile.toRead(file)) {
+      InputStream input = open.stream();
       for (Written written : blocks) {
         int length = written.length();
         if (input.readNBytes(buffer.reserve(length), 0, length) < length

@@ -2,7 +2,9 @@ package dev.hindsight.gateway.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.RandomFile;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundBuffer;
@@ -11,7 +13,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,7 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
   private final Runnable progress;
   private final ArrayDeque<Mark> marks = new ArrayDeque<>();
   private @Nullable ChannelHandlerContext place;
-  private @Nullable FileChannel file;
+  private @Nullable RandomFile file;
 
   /** What the disk would not take. It follows the file, and the writer waits until it is sent. */
   private @Nullable ByteBuf overflow;
@@ -104,7 +105,12 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
         file = Spool.createFile(folder);
       }
       while (bytes.isReadable()) {
-        written += bytes.readBytes(file, written, bytes.readableBytes());
+        byte[] piece =
+            ByteBufUtil.getBytes(
+                bytes, bytes.readerIndex(), Math.min(PIECE_BYTES, bytes.readableBytes()));
+        file.write(written, piece, 0, piece.length);
+        bytes.skipBytes(piece.length);
+        written += piece.length;
       }
     } catch (IOException _) {
       overflow = Unpooled.buffer(bytes.readableBytes());
@@ -154,7 +160,7 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
         context.pipeline().remove(this);
       } else if (written > 0) {
         if (file != null) {
-          file.truncate(0);
+          file.clear();
         }
         empty(context);
       }
@@ -176,7 +182,9 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
     ByteBuf piece = context.alloc().ioBuffer(length);
     try {
       if (inFile > 0) {
-        IOUtils.readFully(requireNonNull(file).position(sent), piece.nioBuffer(0, length));
+        byte[] read = new byte[length];
+        requireNonNull(file).read(sent, read, 0, length);
+        piece.writeBytes(read);
       } else {
         piece.writeBytes(requireNonNull(overflow), length);
       }
@@ -194,7 +202,7 @@ final class ParkedAnswer extends ChannelOutboundHandlerAdapter {
           flush(context);
         };
     context
-        .writeAndFlush(piece.writerIndex(length))
+        .writeAndFlush(piece)
         .addListener(
             write -> {
               if (write.isSuccess()) {

@@ -3,21 +3,18 @@ package dev.hindsight.gateway.http;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.RandomFile;
 import dev.hindsight.wire.Fiber;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Spool implements AutoCloseable {
   static final int PIECE_BYTES = 4 << 10;
 
-  /** A channel copies through a buffer outside the heap, as large as what it is asked for. */
+  /** Other requests get their turn after so many. */
   private static final int READ_BYTES = 64 << 10;
 
   private static final MemoryAccount ALL =
@@ -36,7 +33,7 @@ final class Spool implements AutoCloseable {
   private final Path folder;
   private final List<byte[]> first = new ArrayList<>();
   private final MemoryAccount.Holding memory = ALL.open();
-  private @Nullable FileChannel rest;
+  private @Nullable RandomFile rest;
   private int size;
 
   Spool(Path folder) {
@@ -59,19 +56,15 @@ final class Spool implements AutoCloseable {
       if (rest == null) {
         rest = createFile(folder);
       }
-      Channels.newOutputStream(rest).write(piece);
+      rest.write(rest.size(), piece, 0, piece.length);
     } catch (IOException failure) {
       throw noRoom(failure);
     }
   }
 
   /** A file that goes when it is closed. */
-  static FileChannel createFile(Path folder) throws IOException {
-    return FileChannel.open(
-        Files.createTempFile(Files.createDirectories(folder), "text-", ""),
-        StandardOpenOption.READ,
-        StandardOpenOption.WRITE,
-        StandardOpenOption.DELETE_ON_CLOSE);
+  static RandomFile createFile(Path folder) throws IOException {
+    return RandomFile.temporary(Files.createDirectories(folder), "text-");
   }
 
   static HindsightException noRoom(IOException failure) {
@@ -86,7 +79,7 @@ final class Spool implements AutoCloseable {
     List<InputStream> parts = new ArrayList<>();
     first.forEach(piece -> parts.add(new ByteArrayInputStream(piece)));
     if (rest != null) {
-      parts.add(CloseShieldInputStream.wrap(Channels.newInputStream(rest.position(0))));
+      parts.add(rest.stream());
     }
     return new SequenceInputStream(Collections.enumeration(parts));
   }

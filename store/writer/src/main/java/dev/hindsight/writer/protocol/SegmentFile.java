@@ -3,15 +3,11 @@ package dev.hindsight.writer.protocol;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import java.io.DataInputStream;
+import dev.hindsight.core.RandomFile;
 import java.io.IOException;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
@@ -33,8 +29,8 @@ public record SegmentFile(long load, int number, long length, long checksum) {
 
   /** Describes a file by reading it. */
   public static SegmentFile of(long load, int number, Path file) throws IOException {
-    try (CheckedInputStream input =
-        new CheckedInputStream(Files.newInputStream(file), new CRC32C())) {
+    try (RandomFile open = RandomFile.toRead(file)) {
+      CheckedInputStream input = new CheckedInputStream(open.stream(), new CRC32C());
       byte[] buffer = new byte[READ_BYTES];
       long length = 0;
       for (int read = 0; read >= 0; read = input.read(buffer)) {
@@ -55,9 +51,9 @@ public record SegmentFile(long load, int number, long length, long checksum) {
 
   /** Reads the chunk of any file that starts at an offset. It is short only at the end. */
   public static byte[] readChunk(Path file, long offset, int mostBytes) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      byte[] chunk = new byte[Math.clamp(channel.size() - offset, 0, mostBytes)];
-      new DataInputStream(Channels.newInputStream(channel.position(offset))).readFully(chunk);
+    try (RandomFile open = RandomFile.toRead(file)) {
+      byte[] chunk = new byte[Math.clamp(open.size() - offset, 0, mostBytes)];
+      open.read(offset, chunk, 0, chunk.length);
       return chunk;
     }
   }
@@ -65,14 +61,13 @@ public record SegmentFile(long load, int number, long length, long checksum) {
   /** Fills a new file with the chunk that is given for each offset. The caller checks it. */
   public static void download(LongFunction<byte[]> chunkAt, long length, Path target)
       throws IOException {
-    try (FileChannel channel =
-        FileChannel.open(target, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
+    try (RandomFile file = RandomFile.toWrite(Files.createFile(target))) {
       for (long offset = 0; offset < length; ) {
         byte[] chunk = chunkAt.apply(offset);
         if (chunk.length == 0) {
           throw new HindsightException(ErrorCode.NOT_READY, "a file arrived in part");
         }
-        Folders.write(channel, chunk, offset);
+        file.write(offset, chunk, 0, chunk.length);
         offset += chunk.length;
       }
     }
