@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -170,6 +172,24 @@ class BalancerFilesTest extends OnSmallCluster {
     }
   }
 
+  /** A gateway's death between the two would end some connections with no status. */
+  @Test
+  void haproxyPassesOnAShortRequestsHeadOnlyWithItsBody() throws Exception {
+    CompletableFuture<Integer> ok = CompletableFuture.completedFuture(200);
+    Semaphore asked = new Semaphore(0);
+    HttpServer gateway = standIn(new AtomicReference<>(ok), ok, asked);
+    int port = TestCluster.freePorts();
+    String head = "POST /sparql HTTP/1.1\r\nHost: localhost\r\nContent-Length: 6\r\n\r\n";
+    try (var _ = start("haproxy", port, gateway.getAddress().getPort());
+        Socket socket = new Socket(LOOPBACK, port)) {
+      socket.getOutputStream().write(head.getBytes(US_ASCII));
+      assertFalse(asked.tryAcquire(1, TimeUnit.SECONDS));
+      assertEquals("200", status(socket, "ASK {}"));
+    } finally {
+      gateway.stop(0);
+    }
+  }
+
   @Test
   void haproxySpeaksNoHttp2InWhichABrokenAnswerCouldLookWhole() throws IOException {
     int port = TestCluster.freePorts();
@@ -188,15 +208,19 @@ class BalancerFilesTest extends OnSmallCluster {
    */
   private static String status(int port, String sent) throws IOException {
     try (Socket socket = new Socket(LOOPBACK, port)) {
-      socket.setSoTimeout(30_000);
-      socket.getOutputStream().write(sent.getBytes(US_ASCII));
-      return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
-          .lines()
-          .filter(line -> line.matches("HTTP/1.1 [2-5].*"))
-          .map(line -> line.split(" ", 3)[1])
-          .findFirst()
-          .orElse("");
+      return status(socket, sent);
     }
+  }
+
+  private static String status(Socket socket, String sent) throws IOException {
+    socket.setSoTimeout(30_000);
+    socket.getOutputStream().write(sent.getBytes(US_ASCII));
+    return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+        .lines()
+        .filter(line -> line.matches("HTTP/1.1 [2-5].*"))
+        .map(line -> line.split(" ", 3)[1])
+        .findFirst()
+        .orElse("");
   }
 
   @ParameterizedTest
