@@ -41,8 +41,8 @@ final class PatchFiles {
      * single letter counts on.
      */
     String number() {
-      return name.replaceFirst(
-          "(?<=\\d)(\\P{Alnum}\\p{Alpha}(?!\\p{Alnum}))?+\\P{Alnum}\\D*$", "$1");
+      return NameDates.plain(name)
+          .replaceFirst("(?<=\\d)(\\P{Alnum}\\p{Alpha}(?!\\p{Alnum}))?+\\P{Alnum}\\D*$", "$1");
     }
   }
 

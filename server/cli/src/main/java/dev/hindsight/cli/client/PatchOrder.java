@@ -1,6 +1,7 @@
 package dev.hindsight.cli.client;
 
 import dev.hindsight.node.config.Usage;
+import dev.hindsight.rdf.NameDates;
 import dev.hindsight.rdf.NameOrder;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -58,7 +59,7 @@ final class PatchOrder {
                 StringUtils.getCommonPrefix(
                     patches.stream()
                         .map(Path::toString)
-                        .map(NameOrder::plain)
+                        .map(NameDates::plain)
                         .toArray(String[]::new)),
                 "0123456789")
             .length();
@@ -66,7 +67,7 @@ final class PatchOrder {
     String last = null;
     for (Path patch : patches) {
       String key =
-          start.matcher(NameOrder.plain(patch.toString()).substring(shared)).replaceFirst("$1");
+          start.matcher(NameDates.plain(patch.toString()).substring(shared)).replaceFirst("$1");
       if (!key.equals(last)) {
         runs.add(new ArrayList<>());
       }
@@ -79,7 +80,7 @@ final class PatchOrder {
   private static Stream<Path> sorted(List<Path> series) {
     List<String> names = series.stream().map(PatchOrder::lowerCase).toList();
     Optional<Comparator<String>> order = NameOrder.of(names);
-    Usage.require(order.isPresent() || NameOrder.allows(names), "the list: " + NameOrder.UNCLEAR);
+    Usage.require(order.isPresent() || NameOrder.isOpen(names), "the list: " + NameOrder.UNCLEAR);
     return order
         .map(byName -> series.stream().sorted(Comparator.comparing(PatchOrder::lowerCase, byName)))
         .orElseGet(series::stream);
