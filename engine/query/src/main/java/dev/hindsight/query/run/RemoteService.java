@@ -109,7 +109,7 @@ final class RemoteService {
     String pattern =
         asked.variables().isEmpty()
             ? body
-            : asked.narrow(body, parsed.get(), asked.hasFloatingPoint() && rounds(deadline));
+            : asked.narrow(body, parsed.get(), asked.hasFractions() && rounds(deadline));
     // Data that grows gives at least what was counted before, and an endpoint's own limit does not.
     long counted = countsFirst && !isRandom() ? count(pattern, limit, deadline) : Long.MAX_VALUE;
     // Growth can be told from a default limit only if the query has lifted that.

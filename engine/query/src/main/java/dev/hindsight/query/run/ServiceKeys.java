@@ -1,5 +1,6 @@
 package dev.hindsight.query.run;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -11,6 +12,7 @@ import dev.hindsight.sparql.ServiceBody;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -38,8 +40,8 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   /** Some endpoints print only six digits of a floating-point number. */
   private static final double ROUNDING = 1e-5;
 
-  boolean hasFloatingPoint() {
-    return rows.stream().flatMap(List::stream).anyMatch(ServiceKeys::isFloatingPoint);
+  boolean hasFractions() {
+    return rows.stream().flatMap(List::stream).anyMatch(ServiceKeys::isFraction);
   }
 
   /**
@@ -88,16 +90,16 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   private boolean isInIndex(int column, boolean rounds) {
     return terms(column).stream()
         .allMatch(
-            term ->
-                isSentAsTerm(term) && !hasDotSegment(term) && !(rounds && isFloatingPoint(term)));
+            term -> isSentAsTerm(term) && !hasDotSegment(term) && !(rounds && isFraction(term)));
   }
 
   private static boolean hasDotSegment(Term term) {
     return term.kind() == TermKind.IRI && DOT_SEGMENT.matcher(term.text()).find();
   }
 
-  private static boolean isFloatingPoint(Term term) {
-    return Stream.of("double", "float").anyMatch(it -> (TermKind.XSD + it).equals(term.datatype()))
+  private static boolean isFraction(Term term) {
+    return Stream.of("double", "float", "decimal")
+            .anyMatch(it -> (TermKind.XSD + it).equals(term.datatype()))
         && isSentAsTerm(term);
   }
 
@@ -120,18 +122,28 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   /** COALESCE keeps an optimizer from writing the keys into the pattern, in place of its terms. */
   private String filter(int column, boolean rounds) {
     String name = "?" + variables.get(column);
-    Stream<String> texts = terms(column).stream().map(term -> Term.string(term.text()).toString());
+    List<String> texts =
+        terms(column).stream().map(term -> Term.string(term.text()).toString()).distinct().toList();
     List<String> tests = new ArrayList<>();
     tests.add("!BOUND(" + name + ")");
-    tests.add(texts.distinct().collect(joining(", ", "STR(" + name + ") IN (", ")")));
-    String spellings = spellings(column).collect(joining(", "));
-    if (!spellings.isEmpty()) {
-      tests.add(name + " IN (" + spellings + ")");
-    }
+    isAmong("STR(" + name + ")", texts.stream()).ifPresent(tests::add);
+    // Virtuoso has two encodings of text beyond ASCII, which differ until a function has read both.
+    isAmong(
+            "SUBSTR(STR(" + name + "), 1)",
+            texts.stream()
+                .filter(text -> !US_ASCII.newEncoder().canEncode(text))
+                .map("SUBSTR(%s, 1)"::formatted))
+        .ifPresent(tests::add);
+    isAmong(name, spellings(column)).ifPresent(tests::add);
     terms(column).stream()
-        .filter(term -> rounds && isFloatingPoint(term))
+        .filter(term -> rounds && isFraction(term))
         .forEach(term -> tests.add(near(name, Double.parseDouble(term.text()))));
     return " FILTER(COALESCE(" + anyOf(tests) + ", false))";
+  }
+
+  private static Optional<String> isAmong(String value, Stream<String> options) {
+    String list = options.collect(joining(", "));
+    return list.isEmpty() ? Optional.empty() : Optional.of(value + " IN (" + list + ")");
   }
 
   private static String near(String name, double value) {

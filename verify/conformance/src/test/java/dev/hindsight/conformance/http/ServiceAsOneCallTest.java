@@ -545,9 +545,22 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         rows("SELECT ?s { VALUES ?o { 'NaN'^^xsd:double 7 } SERVICE <E> { ?s :p ?o } }"));
   }
 
+  /** At Virtuoso, a result of STR equals no constant that is not ASCII. */
   @Test
-  void aNumberThatTheEndpointPrintsRoundedJoinsAsItIsPrinted() {
-    hold(":a :mass 1.23456789e0 . :b :mass 1.23458e0 .");
+  void aComputedTextWithAnAccentFindsItsRow() {
+    hold(":a :label 'Paracétamol'@fr . :b :label 'Aspirine'@fr . " + each(50, ":s# :label 'é#' ."));
+    cap = 10;
+    answers = text -> evaluate(text.replaceAll("(IN \\(|, )\"Paracé", "$1\"none"));
+    assertEquals(
+        List.of("urn:a", "urn:b"),
+        rows(
+            "SELECT ?s { VALUES ?n { 'Paracétamol' 'Aspirine' } SERVICE <E> { ?s :label ?l BIND(STR(?l) AS ?n) } }"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"e0", ""})
+  void aNumberThatTheEndpointPrintsRoundedJoinsAsItIsPrinted(String exponent) {
+    hold(":a :mass 1.23456789%1$s . :b :mass 1.23458%1$s .".formatted(exponent));
     answers =
         text ->
             new String(evaluate(text), UTF_8)
@@ -556,7 +569,7 @@ class ServiceAsOneCallTest extends OnSmallCluster {
                 .getBytes(UTF_8);
     assertEquals(
         List.of("urn:a"),
-        rows("SELECT ?s { VALUES ?o { 1.23457e0 } SERVICE <E> { ?s :mass ?o } }"));
+        rows("SELECT ?s { VALUES ?o { 1.23457" + exponent + " } SERVICE <E> { ?s :mass ?o } }"));
   }
 
   @ParameterizedTest

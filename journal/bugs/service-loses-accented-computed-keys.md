@@ -1,0 +1,9 @@
+# A SERVICE join on a computed text lost names with accents at Virtuoso
+
+Status: fixed
+
+- **Found by** a tester of plain use, with a real Virtuoso.
+- **How it showed.** A join on `BIND(STR(?label) AS ?name)` lost Paracétamol, and a clean-up then deleted it. 5d7bee32 had that right. A decimal that Virtuoso prints rounded was lost too.
+- **Cause.** Keys had moved from `VALUES` into a filter. At Virtuoso a result of `STR` equals no constant beyond ASCII.
+- **Fix.** The filter also compares `SUBSTR(..., 1)` of both. `CONCAT`, `MD5`, `ENCODE_FOR_URI` and casts were tried there, and differ as well. Sending no such key would have fetched whole tables. Decimals now count as rounded where doubles are, which costs a scan there.
+- **Test.** `ServiceAsOneCallTest.aComputedTextWithAnAccentFindsItsRow` and `aNumberThatTheEndpointPrintsRoundedJoinsAsItIsPrinted`.
