@@ -3,6 +3,7 @@ package dev.hindsight.wire;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Background;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A fiber runs on the loop's own thread and gives it up only in the methods of this class, so it
  * shares the loop's connections and state with no lock and no hand-over between threads. It must
  * not hold a lock while it waits. Outside a fiber, the same methods block the calling thread.
+ *
+ * <p>Once all loops of a group have ended, each wait of their fibers throws {@code CANCELLED}, so
+ * that they give back what they hold. By then they can send nothing.
  */
 public final class Fiber extends Continuation {
   private static final ContinuationScope SCOPE = new ContinuationScope("fiber");
@@ -45,6 +49,9 @@ public final class Fiber extends Continuation {
 
   /** Work on fewer items than this is over within about a slice. */
   private static final int MANY_ITEMS = 1 << 15;
+
+  /** A fiber that goes on after so many of its waits were cancelled is left where it is. */
+  private static final int MOST_CANCELLED_WAITS = 1000;
 
   /** For such work of heavy fibers, while light ones need the cores. */
   private static final Executor GIVING_WAY =
@@ -93,6 +100,8 @@ public final class Fiber extends Continuation {
   private boolean isBorrowed;
   private boolean isComingBack;
   private boolean isGivingWay;
+  private boolean isCancelled;
+  private boolean hasWaited;
   private long wokenNanos;
 
   /** For how long it held the loop before it reached the last level, and the slow one. */
@@ -328,7 +337,7 @@ public final class Fiber extends Continuation {
   public static <T extends @Nullable Object> T await(CompletableFuture<T> future) {
     if (!future.isDone() && getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       future.whenComplete((_, _) -> fiber.resume());
-      Continuation.yield(SCOPE);
+      fiber.suspend();
     }
     try {
       return future.join();
@@ -362,19 +371,22 @@ public final class Fiber extends Continuation {
     boolean givesWay =
         fiber.level() >= RunQueue.SLOW && RunQueue.of(fiber.loop).rests(System.nanoTime());
     long[] coreNanos = {0};
+    CompletableFuture<T> result =
+        CompletableFuture.supplyAsync(
+            () -> {
+              long before = THREADS.getCurrentThreadCpuTime();
+              try {
+                return work.get();
+              } finally {
+                coreNanos[0] = THREADS.getCurrentThreadCpuTime() - before;
+              }
+            },
+            givesWay ? GIVING_WAY : ForkJoinPool.commonPool());
     try {
-      return await(
-          CompletableFuture.supplyAsync(
-              () -> {
-                long before = THREADS.getCurrentThreadCpuTime();
-                try {
-                  return work.get();
-                } finally {
-                  coreNanos[0] = THREADS.getCurrentThreadCpuTime() - before;
-                }
-              },
-              givesWay ? GIVING_WAY : ForkJoinPool.commonPool()));
+      return await(result);
     } finally {
+      // A cancelled caller must not free what the work still reads.
+      result.handle((_, _) -> true).join();
       charge(coreNanos[0]);
     }
   }
@@ -390,7 +402,7 @@ public final class Fiber extends Continuation {
         fiber.giveWay();
       } else {
         fiber.loop.schedule(fiber::wake, nanos, TimeUnit.NANOSECONDS);
-        Continuation.yield(SCOPE);
+        fiber.suspend();
       }
     } else {
       // A park may end early, as when the thread was woken once too often before.
@@ -422,7 +434,22 @@ public final class Fiber extends Continuation {
   /** It is queued once its step is over and charged, at the level that it has then. */
   private void giveWay() {
     isGivingWay = true;
+    suspend();
+  }
+
+  private void suspend() {
     Continuation.yield(SCOPE);
+    if (isCancelled) {
+      throw new HindsightException(ErrorCode.CANCELLED, "the node has stopped");
+    }
+  }
+
+  /** Unwinds it on the caller's thread. Its loop must have ended. */
+  void cancel() {
+    isCancelled = true;
+    for (int waits = 0; waits < MOST_CANCELLED_WAITS && !isDone(); waits++) {
+      run();
+    }
   }
 
   private void wake() {
@@ -456,6 +483,11 @@ public final class Fiber extends Continuation {
     leaveBacklog();
     wokenNanos = fromNanos;
     run();
+    if (hasWaited && isDone()) {
+      queue.unfinished.remove(this);
+    } else if (!hasWaited && !isDone()) {
+      hasWaited = queue.unfinished.add(this);
+    }
     long now = System.nanoTime();
     long nanos =
         coreBefore < 0

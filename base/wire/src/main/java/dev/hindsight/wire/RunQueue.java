@@ -1,12 +1,16 @@
 package dev.hindsight.wire;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
@@ -84,6 +88,9 @@ public final class RunQueue {
   /** Of the fibers that belong to no client. */
   final Share common = new Share(new CpuAccount());
 
+  /** The fibers that have begun, and not ended. */
+  final Set<Fiber> unfinished = new HashSet<>();
+
   private final Map<Integer, Share> guests = new HashMap<>();
   private final EventExecutor loop;
   private final LongPredicate contended;
@@ -143,6 +150,9 @@ public final class RunQueue {
     OWN.set(queue);
     ALL.keySet().removeIf(EventExecutor::isShuttingDown);
     ALL.put(loop, queue);
+    requireNonNullElse(loop.parent(), loop)
+        .terminationFuture()
+        .addListener(_ -> queue.unfinished.forEach(Fiber::cancel));
     return queue;
   }
 

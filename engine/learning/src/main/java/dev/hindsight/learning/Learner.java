@@ -321,7 +321,6 @@ public final class Learner implements QueryRunner, AutoCloseable {
       thread.execute(() -> log.exchange(System.nanoTime()));
     }
     thread.close();
-    laboratory.stop();
     planning.shutdown();
     widePlanning.shutdown();
   }

@@ -11,9 +11,7 @@ import dev.hindsight.wire.Fiber;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -25,9 +23,6 @@ import org.slf4j.LoggerFactory;
 final class TrialRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TrialRunner.class);
 
-  /** Longer than a cancelled run retries a store. Only a dead event loop makes it pass. */
-  private static final long STOP_SECONDS = 5;
-
   /** How a trial ended: with a result, or with none if a run failed. */
   record Outcome<T>(@Nullable T result, double spentMicros) {}
 
@@ -36,7 +31,6 @@ final class TrialRunner {
   private final Supplier<CompletableFuture<Catalog>> snapshots;
   private final Executor thread;
   private final LogClient log;
-  private final Map<Deadline, CompletableFuture<?>> running = new ConcurrentHashMap<>();
   private long runs;
   private double spentMicros;
 
@@ -69,15 +63,6 @@ final class TrialRunner {
     return start(knownClass, Double.POSITIVE_INFINITY, deadline, experiment, Trial::spentMicros);
   }
 
-  /** Ends the trials under way, while their event loops still run. It blocks. */
-  void stop() {
-    running.keySet().forEach(Deadline::cancel);
-    CompletableFuture.allOf(running.values().toArray(CompletableFuture<?>[]::new))
-        .handle((_, _) -> true)
-        .completeOnTimeout(false, STOP_SECONDS, TimeUnit.SECONDS)
-        .join();
-  }
-
   long runs() {
     return runs;
   }
@@ -93,8 +78,7 @@ final class TrialRunner {
       Function<Trial, T> experiment,
       Function<Trial, Double> settle) {
     AtomicReference<@Nullable Trial> begun = new AtomicReference<>();
-    CompletableFuture<T> ended =
-        Fiber.start(
+    return Fiber.start(
             loops.next(),
             () -> {
               Trial trial =
@@ -102,10 +86,7 @@ final class TrialRunner {
                       engine, knownClass, Fiber.await(snapshots.get()), budgetMicros, deadline);
               begun.set(trial);
               return experiment.apply(trial);
-            });
-    running.put(deadline, ended);
-    return ended
-        .whenComplete((_, _) -> running.remove(deadline))
+            })
         .handleAsync(
             (result, failure) -> {
               if (failure != null && HindsightException.of(failure).code() == ErrorCode.INTERNAL) {
