@@ -164,7 +164,7 @@ final class Base {
               new Workers(threadCount, spare, copy::checkOpen),
               copy.heard().level() >= Release.SECOND_LEVEL,
               this::requireRoom));
-      requireRoom(copy.bytes());
+      requireRoom(copy.bytes(), 0);
       LOG.info("{} MiB were read of {} segments", segments.fetchedBytes() >> 20, parts.size());
       answered.forEach(each -> copy.reached(each.store, each.position));
     } catch (NoRoom _) {
@@ -172,8 +172,12 @@ final class Base {
     }
   }
 
-  /** A copy that turns out larger than was expected takes the room of an older one. */
-  private void requireRoom(long bytes) {
+  /**
+   * A copy that turns out larger than was expected takes the room of an older one. What its build
+   * needs only for a while may take the slack as well.
+   */
+  private void requireRoom(long copyBytes, long workingBytes) {
+    long bytes = copyBytes + Math.max(0, workingBytes - (room.peakBytes() - room.limitBytes()));
     if (bytes > room.limitBytes()) {
       throw new NoRoom();
     }

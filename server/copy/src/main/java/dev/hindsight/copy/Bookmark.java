@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file that lets a copy outlive its process. Without a sound one, the copy's folder is deleted.
  *
- * @param origin see {@link Catalog#origin}
+ * @param origin see {@link Catalog#origin}. It is empty if there was none yet, and the era, which
+ *     has random bits, then tells the cluster by itself
  * @param position the copy's files hold every commit up to here, and perhaps later ones
  * @param era of that position, or 0 if release 0.4.0 wrote the file. That release ignores it
  */
@@ -35,7 +36,7 @@ record Bookmark(CopyScope scope, String origin, Position position, long era) {
 
   /** Whether a catalog is a later state of the cluster that this copy was made of. */
   boolean leadsTo(Catalog later) {
-    return origin.equals(later.origin())
+    return (origin.isEmpty() ? era != 0 : origin.equals(later.origin()))
         && (era == 0 || later.history().includes(era, position.version()))
         && position.leadsTo(later);
   }

@@ -1,5 +1,7 @@
 package dev.hindsight.copy;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.memory.Image;
@@ -11,7 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +33,7 @@ final class CopyFiles {
   private static final long BYTES_PER_SECOND = 1 << 20;
 
   private final Copy copy;
-  private final ReentrantLock changing = new ReentrantLock();
+  private final ReentrantReadWriteLock changing = new ReentrantReadWriteLock();
   private final AtomicLong changes = new AtomicLong();
   private volatile long dueNanos = System.nanoTime();
 
@@ -53,7 +55,7 @@ final class CopyFiles {
   }
 
   boolean isChanging() {
-    return changing.isLocked();
+    return changing.isWriteLocked();
   }
 
   boolean isDue() {
@@ -67,10 +69,9 @@ final class CopyFiles {
   synchronized void save(long free) throws IOException {
     dueNanos = System.nanoTime() + Clock.realNanos(LEAST_PAUSE);
     Catalog heard = copy.heard();
-    String origin = heard.origin();
+    String origin = requireNonNullElse(heard.origin(), "");
     long changesBefore = changes.get();
-    if (origin == null
-        || (changesBefore == changesSaved && saved != null && saved.version() >= heard.version())) {
+    if (changesBefore == changesSaved && saved != null && saved.version() >= heard.version()) {
       return;
     }
     Arrival whole = capture(copy.scope());
@@ -127,20 +128,23 @@ final class CopyFiles {
    * present bookmark names.
    */
   void outdate(Runnable change) {
-    changing.lock();
+    changing.writeLock().lock();
     try {
       changes.incrementAndGet();
       change.run();
     } finally {
-      changing.unlock();
+      changing.writeLock().unlock();
     }
   }
 
   /**
-   * The copy's image, for the caller to close. Null if some store lags, or its scope is another.
+   * The copy's image, for the caller to close. Null if some store lags, or its scope is another or
+   * is changing.
    */
   @Nullable Arrival capture(CopyScope scope) {
-    changing.lock();
+    if (!changing.readLock().tryLock()) {
+      return null;
+    }
     try {
       Position position = copy.positionIfCurrent();
       CompactStore tables = copy.tables();
@@ -150,7 +154,7 @@ final class CopyFiles {
       Image image = tables.image();
       return new Arrival(scope, position, image, image.bytes());
     } finally {
-      changing.unlock();
+      changing.readLock().unlock();
     }
   }
 }

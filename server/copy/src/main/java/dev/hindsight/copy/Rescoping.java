@@ -64,8 +64,22 @@ final class Rescoping {
           if (version.isPresent() && !next.contains(former)) {
             Fiber.sleepNanos(Copy.HANDOVER_NANOS);
             requireNonNull(copy.tables())
-                .drop(it -> former.stores(it) & ~next.stores(it), version.getAsLong());
+                .drop(
+                    it -> former.stores(it) & ~next.stores(it),
+                    version.getAsLong(),
+                    this::awaitRoom);
           }
         });
+  }
+
+  /**
+   * Rows that a drop left behind would come back with a wider scope. So it waits for readers for as
+   * long as they take.
+   */
+  private void awaitRoom() {
+    while (!new RewriteThrottle(requireNonNull(copy.tables()), room).awaitRoom()) {
+      copy.checkOpen();
+      Fiber.sleepNanos(Copy.HANDOVER_NANOS);
+    }
   }
 }

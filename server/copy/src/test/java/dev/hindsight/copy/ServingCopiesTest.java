@@ -57,6 +57,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real writers, replicas and a ledger. What a copy claims to cover must equal a plain model. */
 @Timeout(180)
@@ -334,14 +336,31 @@ class ServingCopiesTest {
   }
 
   @Test
-  void aCopyOfAClusterThatWasEmptiedAndFilledAgainIsNotTakenUp(@TempDir Path other)
+  void soDoesOneThatStoppedJustAfterItsFirstBuildAndMissedALoad() {
+    CopyCluster.Holder writer = cluster.holder("writer", CopySettings.NONE);
+    CopyCluster.Holder before = cluster.holder("first", CopyCluster.SETTINGS);
+    write(writer, List.of(), List.of(), draw(2_000));
+    before.awaitCovered(P, A | B);
+    before.stop();
+    List<Path> saved = filesOf("first", "bookmark");
+    write(writer, List.of(), List.of(), draw(LOADED));
+
+    CopyCluster.Holder after = cluster.holder("first", CopyCluster.SETTINGS);
+    assertExact(after.awaitCovered(P, A | B));
+    assertEquals(1, after.copies.status().builds());
+    assertTrue(Files.exists(saved.getFirst()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 2_000})
+  void aCopyOfAClusterThatWasEmptiedAndFilledAgainIsNotTakenUp(int quads, @TempDir Path other)
       throws Exception {
     try (CopyCluster earlier = new CopyCluster(other)) {
       CopyCluster.Holder holder = earlier.holder("first", CopyCluster.SETTINGS);
-      holder.writer.write(Write.of(List.of(), List.of(), draw(200))).join();
+      holder.writer.write(Write.of(List.of(), List.of(), draw(quads))).join();
       holder.awaitCovered(P, A | B);
     }
-    write(cluster.holder("second", CopyCluster.SETTINGS), List.of(), List.of(), draw(200));
+    write(cluster.holder("second", CopyCluster.SETTINGS), List.of(), List.of(), draw(quads));
     Files.move(other.resolve("first"), cluster.folder.resolve("first"));
 
     assertExact(cluster.holder("first", CopyCluster.SETTINGS).awaitCovered(P, A | B));
@@ -570,7 +589,6 @@ class ServingCopiesTest {
     write(writer, List.of(), List.of(), distinct(0, 20 * LOADED, GRAPHS.getFirst()));
     writer.awaitCovered(P, A | B);
     long limit = writer.copies.status().bytes() * 10 / 9;
-    long allowed = limit + limit / CopySettings.LIMIT_PER_SLACK;
     AtomicInteger reviews = new AtomicInteger();
     CopyCluster.Holder holder =
         cluster.holder(
@@ -583,15 +601,52 @@ class ServingCopiesTest {
     try (ShardView _ = holder.awaitCovered(P, A | B).open(-1L)) {
       for (int load = 0; load < 4; load++) {
         write(holder, List.of(), List.of(), distinct(5 * load * LOADED, LOADED, GRAPHS.getFirst()));
-        int before = reviews.get();
-        holder.askUntil(
-            () -> {
-              long bytes = holder.copies.status().bytes();
-              assertTrue(bytes <= allowed, bytes + " bytes for a limit of " + limit);
-              return reviews.get() > before + 2;
-            });
+        assertStaysWithinSlack(holder, limit, reviews);
       }
     }
+  }
+
+  @Test
+  void andSoDoesAChangeOfItsScope() {
+    CopyCluster.Holder writer = cluster.holder("writer", CopyCluster.SETTINGS);
+    for (Term graph : GRAPHS.subList(0, 2)) {
+      write(writer, List.of(), List.of(), distinct(0, 10 * LOADED, graph));
+    }
+    writer.awaitCovered(P, A | B);
+    long limit = writer.copies.status().bytes() * 10 / 9;
+    AtomicReference<CopyScope> scope = new AtomicReference<>(CopyScope.whole(A | B));
+    AtomicInteger reviews = new AtomicInteger();
+    CopyCluster.Holder holder =
+        cluster.holder(
+            "first",
+            new CopySettings(limit, Set.of()),
+            () -> {
+              reviews.incrementAndGet();
+              return scope.get();
+            });
+    try (ShardView _ = holder.awaitCovered(P, A | B).open(-1L)) {
+      scope.set(CopyScope.whole(A));
+      holder.askUntil(() -> holder.copies.status().scope().equals(scope.get()));
+      assertStaysWithinSlack(holder, limit, reviews);
+      assertExact(holder.awaitCovered(P, A));
+
+      // The rows that still wait to be dropped must not come back with their store.
+      write(holder, List.of(), held(P, B).stream().limit(50).toList(), List.of());
+      scope.set(CopyScope.whole(A | B));
+    }
+    assertExact(holder.awaitCovered(P, A | B));
+  }
+
+  private static void assertStaysWithinSlack(
+      CopyCluster.Holder holder, long limit, AtomicInteger reviews) {
+    long allowed = limit + limit / CopySettings.LIMIT_PER_SLACK;
+    int before = reviews.get();
+    holder.askUntil(
+        () -> {
+          long bytes = holder.copies.status().bytes();
+          assertTrue(bytes <= allowed, bytes + " bytes for a limit of " + limit);
+          return reviews.get() > before + 2;
+        });
   }
 
   private List<Quad> distinct(int first, int count, Term graph) {

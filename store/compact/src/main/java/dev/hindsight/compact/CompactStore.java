@@ -8,35 +8,26 @@ import dev.hindsight.compact.memory.ImageFiles;
 import dev.hindsight.compact.memory.ImageReader;
 import dev.hindsight.compact.memory.ImageWriter;
 import dev.hindsight.compact.memory.Workers;
-import dev.hindsight.compact.table.FoldPolicy;
 import dev.hindsight.compact.table.Load;
-import dev.hindsight.compact.table.Pairs;
 import dev.hindsight.compact.table.Root;
 import dev.hindsight.compact.table.Sight;
 import dev.hindsight.compact.table.Sources;
 import dev.hindsight.compact.table.Tables;
-import dev.hindsight.compact.table.Times;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.compact.terms.TermMerge;
-import dev.hindsight.core.Background;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -46,25 +37,14 @@ import org.jspecify.annotations.Nullable;
  * it. Only {@link #view}, {@link #apply} and the sizes are fit for an event loop.
  */
 public final class CompactStore implements AutoCloseable {
-  /** A version stays readable for at least this long after the next. */
-  private static final long KEPT_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  private static final long MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-  /** So few changes are cheap to keep, for readers of older versions. */
-  private static final long FEW_CHANGE_BYTES = 64 << 10;
-
-  private record Moment(long nanos, long version) {}
-
   private final Allocator allocator;
   private final Dictionary dictionary;
   private final Tables tables;
-  private final FoldPolicy policy;
+  private final ChangeApplier applier;
+  private final Maintenance maintenance;
   private final Lifetime lifetime = new Lifetime(this::free);
   private final TextIndexHost text;
   private final Object addingTerms = new Object();
-
-  private final Deque<Moment> moments = new ArrayDeque<>();
 
   /** About what share of the build's terms the dropped tables have left in use. */
   private volatile double termsInUse = 1;
@@ -73,46 +53,51 @@ public final class CompactStore implements AutoCloseable {
     this.allocator = allocator;
     this.dictionary = dictionary;
     this.tables = tables;
-    policy = new FoldPolicy(tables, Tables.MOST_CHANGE_BYTES);
+    applier = new ChangeApplier(dictionary, tables);
+    maintenance = new Maintenance(dictionary, tables, lifetime);
     text = new TextIndexHost(dictionary, tables, lifetime);
+  }
+
+  /** Often hears what a build takes so far, and may stop it by a throw. */
+  public interface SizeCheck {
+    /** The working bytes are its tables of ids, which it needs only until it ends. */
+    void check(long storeBytes, long workingBytes);
   }
 
   /** Merges parts, none of them subtracted, into a store at version 0. */
   public static CompactStore build(List<Part> parts, Workers workers) {
-    return build(parts, workers, true, _ -> {});
+    return build(parts, workers, true, (_, _) -> {});
   }
 
   /**
-   * The same. It often tells how much the store takes so far, and may be stopped by a throw.
+   * The same, within some room.
    *
    * @param mixes whether it may spell terms in a way that needs level 2 to be read
    */
   public static CompactStore build(
-      List<Part> parts, Workers workers, boolean mixes, LongConsumer checkBytes) {
-    Allocator allocator = new Allocator();
-    Runnable check =
-        () -> {
-          workers.checkCancelled().run();
-          checkBytes.accept(allocator.bytes());
-        };
-    return build(
-        parts,
-        new Workers(workers.threads(), workers.spareThreads(), check),
-        Tables.USUAL_CHUNK_ROWS,
-        mixes,
-        allocator);
+      List<Part> parts, Workers workers, boolean mixes, SizeCheck room) {
+    return build(parts, workers, Tables.USUAL_CHUNK_ROWS, mixes, room);
   }
 
   static CompactStore build(List<Part> parts, Workers workers, int chunkRows) {
-    return build(parts, workers, chunkRows, true, new Allocator());
+    return build(parts, workers, chunkRows, true, (_, _) -> {});
   }
 
   private static CompactStore build(
-      List<Part> parts, Workers workers, int chunkRows, boolean mixes, Allocator allocator) {
+      List<Part> parts, Workers threads, int chunkRows, boolean mixes, SizeCheck room) {
     if (parts.stream().anyMatch(Part::subtracted)) {
       throw new IllegalArgumentException("only a load subtracts");
     }
+    Allocator allocator = new Allocator();
+    AtomicReference<LongSupplier> working = new AtomicReference<>(() -> 0);
+    Runnable check =
+        () -> {
+          threads.checkCancelled().run();
+          room.check(allocator.bytes(), working.get().getAsLong());
+        };
+    Workers workers = new Workers(threads.threads(), threads.spareThreads(), check);
     try (TermMerge terms = termsOf(parts, workers)) {
+      working.set(terms::bytes);
       Dictionary dictionary = terms.build(allocator, mixes);
       Tables tables = new Tables(new Sources(), chunkRows, allocator);
       new Intake(parts, terms, tables, null, workers).run();
@@ -183,71 +168,10 @@ public final class CompactStore implements AutoCloseable {
   public long apply(int store, ShardChange change, @Nullable Load load) {
     lifetime.enter();
     try {
-      synchronized (tables) {
-        long version = tables.applied() + 1;
-        if (load != null) {
-          tables.commit(load, version);
-        }
-        change.clearedGraphs().forEach(graph -> clear(store, graph, version));
-        change.deletes().forEach(quad -> delete(store, quad, version));
-        Quad previous = null;
-        for (Quad quad : change.inserts()) {
-          insert(store, quad, previous, version);
-          previous = quad;
-        }
-        tables.reached(version);
-        return version;
-      }
+      return applier.apply(store, change, load);
     } finally {
       lifetime.leave();
     }
-  }
-
-  private void clear(int store, Term graph, long version) {
-    if (graph.equals(ShardChange.EVERY_GRAPH)) {
-      tables.sources.clearStore(store, version, tables.oldestInUse());
-      return;
-    }
-    int source = tables.sources.find(dictionary.find(graph), store);
-    if (source != Sources.NONE) {
-      tables.sources.clear(source, version, tables.oldestInUse());
-    }
-  }
-
-  private void delete(int store, Quad quad, long version) {
-    int source = tables.sources.find(dictionary.find(quad.graph()), store);
-    int predicate = source == Sources.NONE ? 0 : dictionary.find(quad.predicate());
-    int number = predicate == 0 ? -1 : tables.current().numberOf(predicate);
-    int subject = number < 0 ? 0 : dictionary.find(quad.subject());
-    int object = subject == 0 ? 0 : dictionary.find(quad.object());
-    if (object != 0) {
-      change(number, subject, object, Times.ofChange(version, false), source);
-    }
-  }
-
-  private void insert(int store, Quad quad, @Nullable Quad previous, long version) {
-    int graph = dictionary.intern(quad.graph());
-    int subject = dictionary.intern(quad.subject());
-    int source = tables.sources.plainFor(graph, store, 1, false);
-    long time = Times.ofChange(version, true);
-    change(
-        tables.numberFor(dictionary.intern(quad.predicate())),
-        subject,
-        dictionary.intern(quad.object()),
-        time,
-        source);
-    boolean isListed =
-        previous != null
-            && previous.subject().equals(quad.subject())
-            && previous.graph().equals(quad.graph());
-    if (!isListed && tables.sources.isIndexed(graph)) {
-      tables.change(Tables.OF_GRAPHS, Pairs.of(graph, subject), time, source);
-    }
-  }
-
-  private void change(int number, int subject, int object, long time, int source) {
-    tables.change(number, Pairs.of(subject, object), time, source);
-    tables.change(number + 1, Pairs.of(object, subject), time, source);
   }
 
   public long appliedVersion() {
@@ -295,23 +219,12 @@ public final class CompactStore implements AutoCloseable {
 
   /** The same. It asks before each fold, and stops at a no. */
   public void maintain(BooleanSupplier hasRoom) {
-    long start = System.nanoTime();
-    Runnable rest = Background.rests();
-    maintain(
-        false,
-        () -> {
-          boolean goesOn = System.nanoTime() - start < MAINTENANCE_NANOS;
-          if (goesOn && tables.changeBytes() < 3 * Tables.MOST_CHANGE_BYTES / 2) {
-            rest.run();
-          }
-          return goesOn && hasRoom.getAsBoolean();
-        });
+    maintenance.foldSome(hasRoom);
   }
 
   /** Folds everything, so that only the newest version is sure to stay readable. */
   public void settle() {
-    tables.advanceHorizon(tables.applied());
-    maintain(true, () -> true);
+    settle(tables.applied());
   }
 
   /** Folds everything up to an applied version. */
@@ -321,35 +234,7 @@ public final class CompactStore implements AutoCloseable {
 
   /** The same. It asks before each fold, and stops at a no. */
   public void settle(long version, BooleanSupplier hasRoom) {
-    tables.advanceHorizon(version);
-    maintain(true, hasRoom);
-  }
-
-  private void maintain(boolean all, BooleanSupplier goesOn) {
-    if (!lifetime.tryEnter()) {
-      return;
-    }
-    try {
-      synchronized (moments) {
-        advanceHorizon();
-        policy.fold(all, () -> !lifetime.isClosed() && goesOn.getAsBoolean());
-        dictionary.pack();
-        tables.reclaim();
-      }
-    } finally {
-      lifetime.leave();
-    }
-  }
-
-  private void advanceHorizon() {
-    long now = Clock.nanos();
-    // Where changes take too much heap, only the last moments' versions are kept.
-    boolean crowded =
-        tables.changeBytes() > Math.max(FEW_CHANGE_BYTES, 2 * Tables.MOST_CHANGE_BYTES);
-    while (!moments.isEmpty() && (crowded || now - moments.getFirst().nanos >= KEPT_NANOS)) {
-      tables.advanceHorizon(moments.removeFirst().version);
-    }
-    moments.add(new Moment(now, tables.applied()));
+    maintenance.foldAll(version, hasRoom);
   }
 
   /**
@@ -364,15 +249,16 @@ public final class CompactStore implements AutoCloseable {
    * version. Earlier versions cease to be readable.
    *
    * @param stores gives a predicate's mask
+   * @param beforeChunk may wait for room. After a throw the store must be given up
    */
-  public void drop(ToLongFunction<Term> stores, long version) {
+  public void drop(ToLongFunction<Term> stores, long version, Runnable beforeChunk) {
     long before = tableBytes();
     forEachPredicate(
         (predicate, number) -> {
           long mask = stores.applyAsLong(predicate);
           if (mask != 0) {
-            tables.drop(number, mask, version);
-            tables.drop(number + 1, mask, version);
+            tables.drop(number, mask, version, beforeChunk);
+            tables.drop(number + 1, mask, version, beforeChunk);
           }
         });
     long after = tableBytes();

@@ -162,7 +162,7 @@ class PartialRewriteTest {
     try (CompactStore store = build()) {
       List<Quad> more = List.copyOf(quads(P, 1, 5_000, 5_010));
       long version = store.apply(1, ShardChange.of(List.of(), List.of(), more), null);
-      store.drop(predicate -> predicate.equals(P) ? 2 : 0, version);
+      store.drop(predicate -> predicate.equals(P) ? 2 : 0, version, () -> {});
 
       assertNull(store.view(0, -1L));
       assertEquals(5_000, count(store, version, P, -1L));

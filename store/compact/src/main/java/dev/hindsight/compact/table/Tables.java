@@ -333,18 +333,30 @@ public final class Tables {
     }
   }
 
-  /** Removes a table's rows of a mask of stores, which have no change after a version. */
-  public void drop(int number, long stores, long version) {
+  /**
+   * Removes a table's rows of a mask of stores, which have no change after a version.
+   *
+   * @param beforeChunk may wait for room, while loads and folds go on
+   */
+  public void drop(int number, long stores, long version, Runnable beforeChunk) {
+    advanceHorizon(version);
+    for (long pair = 0; pair >= 0; pair = dropAround(pair, number, stores)) {
+      beforeChunk.run();
+    }
+  }
+
+  /** Does so in the chunk of a pair, and gives the fence of the next, or -1. */
+  private long dropAround(long pair, int number, long stores) {
     ReentrantLock lock = root.table(number).rewriting;
     lock.lock();
     try {
-      advanceHorizon(version);
-      for (Chunk chunk : root.table(number).chunks) {
-        if ((chunk.members.stores() & stores) != 0 || chunk.changeCount() > 0) {
-          int index = Arrays.asList(root.table(number).chunks).indexOf(chunk);
-          rewrite(number, index, ~stores, new Rows(), 0, 0);
-        }
+      Table table = root.table(number);
+      int index = table.indexOf(pair);
+      Chunk chunk = table.chunks[index];
+      if ((chunk.members.stores() & stores) != 0 || chunk.changeCount() > 0) {
+        rewrite(number, index, ~stores, new Rows(), 0, 0);
       }
+      return index + 1 < table.chunks.length ? table.fences[index + 1] : -1;
     } finally {
       lock.unlock();
     }

@@ -146,6 +146,11 @@ public final class TermMerge implements AutoCloseable {
     return ids.get(source);
   }
 
+  /** What its tables of ids take just now. */
+  public long bytes() {
+    return scratch.bytes() + idMemory.bytes();
+  }
+
   private long termCount() {
     return sources.stream().mapToLong(QuadSource::termCount).sum();
   }
