@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The stores were compared only when their writes came.
 - **Fix.** They are compared first. The notice of a retirement says how to undo it.
 - **Test.** `PromotionTest.aPrimaryIsNotRetiredForAStandbyThatLacksOneOfItsStores`.
-- **Left as it is.** A retired cluster stays ready and answers queries, so that its changes can be read and it can be put back.
+- **Left as it is.** Until the handover is done, a retired cluster stays ready and answers queries, so that its changes can be read and it can be put back.

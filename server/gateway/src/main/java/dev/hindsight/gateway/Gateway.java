@@ -18,6 +18,7 @@ import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.HandoverLease;
 import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.call.PastCatalogs;
 import dev.hindsight.gateway.call.RunningCalls;
@@ -188,6 +189,7 @@ public final class Gateway implements AutoCloseable {
         new Backend(
             ledger,
             past,
+            new HandoverLease(ledger),
             views,
             copies,
             served,

@@ -31,11 +31,11 @@ public record Standby(boolean following, long era, long version, long keysThroug
   /** The state of a primary whose standby takes its place. It refuses writes as a standby does. */
   public static final Standby RETIRED = new Standby(true, -1, NOTHING, NOTHING, 0);
 
-  /** In the place of its era once it has handed over its last writes. Its time is then when. */
-  private static final long HANDED_OVER = -2;
+  /** The state of one that has handed over its last writes, and answers no more. */
+  public static final Standby HANDED_OVER = new Standby(true, -2, NOTHING, NOTHING, 0);
 
-  /** How long it then still answers, for balancers to notice and move its readers. */
-  private static final long NOTICE_MILLIS = 60_000;
+  /** The same for one that may answer for some seconds, in which its standby takes no writes. */
+  public static final Standby LEASED = new Standby(true, -3, NOTHING, NOTHING, 0);
 
   public static final String RETIREMENT =
       "this cluster was retired by 'hindsight promote' on its standby, and takes no writes";
@@ -85,20 +85,9 @@ public record Standby(boolean following, long era, long version, long keysThroug
     return catalog.settings().getOrDefault(SETTING, "").startsWith("following -");
   }
 
-  /** The state of a retired primary whose standby has had all its writes since a time of day. */
-  public static Standby handedOverAt(long millis) {
-    return new Standby(true, HANDED_OVER, NOTHING, NOTHING, millis);
-  }
-
   /** Whether balancers must pass a cluster over. */
   public static boolean hasHandedOver(Catalog catalog) {
-    return isRetired(catalog) && requireNonNull(of(catalog)).era == HANDED_OVER;
-  }
-
-  /** Whether its readers have had their time to leave. */
-  public static boolean isPastNotice(Catalog catalog, long nowMillis) {
-    return hasHandedOver(catalog)
-        && Math.abs(nowMillis - requireNonNull(of(catalog)).millis) > NOTICE_MILLIS;
+    return isRetired(catalog) && !RETIRED.equals(of(catalog));
   }
 
   /** Whether it has given up data that it held, and waits to be given a whole version. */

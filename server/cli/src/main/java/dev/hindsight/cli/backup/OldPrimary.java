@@ -10,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The cluster whose place a standby takes, if it still answers. */
 final class OldPrimary {
@@ -58,8 +59,29 @@ final class OldPrimary {
             + " takes no more writes. 'hindsight promote --force' there undoes that.");
   }
 
-  /** Gives the standby all that it lacks of the retired primary. */
+  /** Gives the standby all that it lacks of the retired primary, and ends that one's service. */
   void handOver(StandbyClient standby) throws IOException {
+    AtomicBoolean leased = new AtomicBoolean();
+    if (standby.status().required().following()) {
+      giveLastWrites(standby);
+      standby.advance(
+          status -> {
+            leased.set(standby.lease(status.required()));
+            return false;
+          });
+    }
+    // Not before, since this client may reach it through a balancer.
+    StandbyClient own = new StandbyClient(client);
+    if (Standby.RETIRED.equals(own.status().state())) {
+      own.move(Standby.RETIRED, leased.get() ? Standby.LEASED : Standby.HANDED_OVER);
+    }
+    if (leased.get()) {
+      System.err.println(
+          "It answers queries for some more seconds, while its readers move. Writes to this cluster wait until then.");
+    }
+  }
+
+  private void giveLastWrites(StandbyClient standby) throws IOException {
     long millis = System.currentTimeMillis();
     JsonNode listing = BaseBackup.listing(client);
     Head head =
@@ -71,13 +93,6 @@ final class OldPrimary {
         throw gap;
       }
       handOverWhole(standby);
-    }
-    // Not before, since this client may reach it through a balancer.
-    StandbyClient own = new StandbyClient(client);
-    if (Standby.RETIRED.equals(own.status().state())) {
-      // One that returns after the promotion is long out of date, and its readers get no notice.
-      long handedOver = standby.status().required().following() ? System.currentTimeMillis() : 0;
-      own.move(Standby.RETIRED, Standby.handedOverAt(handedOver));
     }
   }
 

@@ -173,7 +173,7 @@ public final class PromoteCommand implements Callable<Integer> {
         throw known;
       }
       throw Usage.error(
-          "cannot take over from the old primary at %s: %s. Run this again, with --primary-token-file if it needs a token, or with --leave-primary to do without its writes after version %d"
+          "cannot take over from the old primary at %s: %s. Run this again, with --primary-token-file if it needs a token, or with --leave-primary to do without its writes after version %d. Then stop the old primary, or run this once more without that option"
               .formatted(url, Usage.describe(failure), state.version()));
     }
   }

@@ -63,6 +63,14 @@ record StandbyClient(GatewayClient client) {
     client.json(step(state, state).header(StandbyGate.PRIMARY.toString(), url));
   }
 
+  /** Asks it to hold its first writes back while its old primary answers. Says whether it will. */
+  boolean lease(Standby state) throws IOException {
+    return client
+        .json(step(state, state).header(StandbyGate.LEASE.toString(), "true"))
+        .path("leased")
+        .asBoolean();
+  }
+
   /**
    * Makes steps until one says that there is no more to do, or the standby is promoted, and gives
    * its state then. Others may make steps meanwhile.

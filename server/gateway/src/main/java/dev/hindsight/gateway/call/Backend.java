@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.outbound.Fetcher;
@@ -21,6 +22,7 @@ import java.util.function.ToDoubleFunction;
 public record Backend(
     LedgerClient ledger,
     PastCatalogs past,
+    HandoverLease handover,
     QueryRunner runner,
     ServingCopy copy,
     ServedCounts served,
@@ -32,4 +34,13 @@ public record Backend(
     Fetcher fetcher,
     Executor workers,
     Executor parsers,
-    Path scratch) {}
+    Path scratch) {
+
+  /** The catalog with which to read a version of the stores in a mask, given a snapshot. */
+  public Catalog catalogAt(long version, Catalog now, long stores) {
+    if (version == ReadScope.NEWEST) {
+      handover.requireCurrent(now);
+    }
+    return past.at(version, now, stores);
+  }
+}

@@ -183,7 +183,7 @@ public final class Call implements AutoCloseable {
 
   /** The catalog of the version that its queries read. Rights come from its own snapshot. */
   public Catalog readCatalog() {
-    return backend.past().at(scope.version(), catalog(), readStores());
+    return backend.catalogAt(scope.version(), catalog(), readStores());
   }
 
   /** The mask of the stores that its queries read. */
@@ -210,6 +210,7 @@ public final class Call implements AutoCloseable {
     if (known != null) {
       known.admit(snapshot);
     }
+    backend.handover().renew(snapshot, exchange.arrivalNanos());
     catalog = snapshot;
     return snapshot;
   }

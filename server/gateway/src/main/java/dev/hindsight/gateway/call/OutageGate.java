@@ -42,16 +42,6 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
     return query;
   }
 
-  /** Fails in a retired primary, which cannot tell what the newest data is. */
-  public static void requireCurrent(Catalog catalog) {
-    if (Standby.isPastNotice(catalog, System.currentTimeMillis())) {
-      throw new HindsightException(
-          ErrorCode.STANDBY,
-          "%s; use the promoted cluster, or read what this one last held with version=%d"
-              .formatted(Standby.RETIREMENT, catalog.version()));
-    }
-  }
-
   /** Fails, with its name, if any store in a mask is waived or fenced. */
   public static void requireInService(Catalog catalog, long stores) {
     long out = stores & catalog.outages().stores();

@@ -54,11 +54,7 @@ public final class PastCatalogs implements CommitListener {
    * @param stores the mask of those that will be read. It may be wrong about any other's shards
    */
   public Catalog at(long version, Catalog now, long stores) {
-    if (version == ReadScope.NEWEST) {
-      OutageGate.requireCurrent(now);
-      return now;
-    }
-    if (version == now.version()) {
+    if (version == ReadScope.NEWEST || version == now.version()) {
       return now;
     }
     if (version > now.version()) {

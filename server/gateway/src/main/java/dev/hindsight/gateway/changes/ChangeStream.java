@@ -11,7 +11,6 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
-import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Parameters;
@@ -78,7 +77,7 @@ public final class ChangeStream {
 
     Range first = range(call, since, until);
     if (waitMillis > 0 && since == first.catalog().version()) {
-      OutageGate.requireCurrent(first.catalog());
+      call.backend().handover().requireCurrent(first.catalog());
     }
     recent.want();
     if (!listening.getAndSet(true)) {

@@ -181,7 +181,7 @@ public final class HolderService implements Network.Handler {
           parsed.shape(),
           parsed.parameters(),
           forward.dataset(),
-          backend.past().at(forward.version(), catalog, forward.stores()),
+          backend.catalogAt(forward.version(), catalog, forward.stores()),
           forward.stores(),
           deadline,
           forward.baseline(),

@@ -8,6 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.HandoverLease;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.wire.Fiber;
@@ -35,6 +36,9 @@ public final class StandbyGate {
   /** With a step that has no data, the address at which a promotion looks for the primary. */
   public static final AsciiString PRIMARY = AsciiString.cached("Hindsight-Standby-Primary");
 
+  /** With a step that has no data, it asks for a {@link HandoverLease} for the primary. */
+  public static final AsciiString LEASE = AsciiString.cached("Hindsight-Standby-Lease");
+
   private static final String PRIMARY_SETTING = Standby.SETTING + "/primary";
 
   private StandbyGate() {}
@@ -45,6 +49,7 @@ public final class StandbyGate {
     Catalog known = call.backend().ledger().latest();
     // Most writes take no snapshot.
     if (to == null && known != null && !Standby.isFollowing(known)) {
+      awaitOldPrimary(call, known);
       return null;
     }
     Standby.Step step = to == null ? null : new Standby.Step(state(call, FROM), to);
@@ -55,7 +60,18 @@ public final class StandbyGate {
     if (objection != null) {
       throw new HindsightException(ErrorCode.STANDBY, objection);
     }
+    if (step == null) {
+      awaitOldPrimary(call, call.catalog());
+    }
     return step;
+  }
+
+  private static void awaitOldPrimary(Call call, Catalog promoted) {
+    if (promoted.settings().containsKey(HandoverLease.SETTING)) {
+      call.awaitServer(
+          "the old primary to stop answering",
+          () -> call.exchange().await(call.backend().handover().expiry()));
+    }
   }
 
   private static @Nullable Standby state(Call call, AsciiString header) {
@@ -118,7 +134,19 @@ public final class StandbyGate {
       exchange.notes().put("primary", primary);
       Fiber.await(call.backend().ledger().amend(new Change.Setting(PRIMARY_SETTING, primary)));
     }
-    exchange.response().json(200, describe(step.to()));
+    Map<String, Object> answer = describe(step.to());
+    // A gateway of an earlier level would not hold its writes back.
+    if (exchange.header(LEASE) != null && call.catalog().level() >= Standby.LEVEL) {
+      Fiber.await(
+          call.backend().ledger().amend(new Change.Setting(HandoverLease.SETTING, "given")));
+      // Another promotion may have come first, and writes after it.
+      answer.put("leased", Standby.isFollowing(call.renewCatalog()));
+    } else if (!step.to().following()
+        && call.catalog().settings().containsKey(HandoverLease.SETTING)) {
+      // The wait begins now, so that a later write need not make it.
+      var _ = call.backend().handover().expiry();
+    }
+    exchange.response().json(200, answer);
   }
 
   private static Map<String, Object> describe(@Nullable Standby state) {

@@ -70,6 +70,7 @@ abstract class OnOneCall {
         new Backend(
             ledger,
             new PastCatalogs(),
+            new HandoverLease(ledger),
             runner,
             ServingCopy.NONE,
             new ServedCounts(),

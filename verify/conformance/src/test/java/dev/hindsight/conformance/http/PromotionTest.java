@@ -2,14 +2,13 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.catalog.Standby;
 import dev.hindsight.conformance.Runbook;
 import dev.hindsight.conformance.Shell;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.call.HandoverLease;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,7 +18,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion leaves one cluster that takes writes, and that one has them all. */
 class PromotionTest extends OnTwoClusters {
@@ -170,22 +168,17 @@ class PromotionTest extends OnTwoClusters {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aRetiredPrimaryGivesNoOldAnswers() throws Exception {
     attach();
-    assertEquals(0, run(other, "promote"));
-    write(other, 0).ok();
-    assertNotEquals(200, primary.query("ASK { ?s ?p ?o }").status());
-  }
-
-  @Test
-  void aRetiredPrimaryIsUnreadyAtOnceAndAnswersForOneMinute() throws Exception {
-    attach();
+    Client unaware = second.gateway();
     assertEquals(0, run(other, "promote"));
     assertEquals("503 NOT_READY", primary.get("/ready?stores=any").problem());
-    assertTrue(
-        Standby.isPastNotice(
-            first.ledger().snapshot().join(), System.currentTimeMillis() + 60_001));
+    // A gateway that did not see the handover cannot tell how long ago that was.
+    assertEquals("409 STANDBY", first.gateway().query("ASK { ?s ?p ?o }").problem());
+    write(unaware, 0).ok();
+    assertEquals("409 STANDBY", primary.query("ASK { ?s ?p ?o }").problem());
+    SmallCluster.await(
+        () -> !second.ledger().snapshot().join().settings().containsKey(HandoverLease.SETTING));
   }
 
   @Test
