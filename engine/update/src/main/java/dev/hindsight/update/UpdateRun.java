@@ -59,6 +59,9 @@ final class UpdateRun {
   /** Those that the present operation's WHERE reads, with null for any. */
   private final Set<@Nullable Term> readPredicates = new HashSet<>();
 
+  /** Whether the default graph has been put back, so that further inserts must be told apart. */
+  private boolean notesInserts;
+
   private boolean last;
   private int handled;
 
@@ -121,6 +124,9 @@ final class UpdateRun {
         if (problem != null) {
           throw new HindsightException(ErrorCode.BAD_DATA, problem);
         }
+      }
+      if (notesInserts && placed.graph().equals(store.graph())) {
+        pending.unplaced().meant(placed);
       }
       sink.accept(placed);
       pace();
@@ -316,17 +322,28 @@ final class UpdateRun {
     // The change stream cannot tell an own graph that is emptied from one that is written again.
     Store.idsIn(unlisted & ~(target.isAllNamed() ? store.mask() : 0))
         .forEach(id -> pending.unplaced().graph(context.catalog().layout().store(id).graph()));
-    Found spared = new Found(false);
     if (target.isAllNamed()) {
       graphs.remove(store.graph());
       if ((unlisted & store.mask()) != 0) {
-        // The store is emptied as a whole, so its default graph is written again.
-        spared = copies(store.graph(), store.graph());
+        putBackDefaultGraph();
       }
     }
     pending.clear(graphs);
     pending.empty(unlisted, homes);
-    spared.apply();
+  }
+
+  /** Writes it again, since its store is about to be emptied as a whole. */
+  private void putBackDefaultGraph() {
+    if (!notesInserts) {
+      pending.unplaced().putBack(store.graph());
+      for (Quad quad : pending.insertedIn(store.graph())) {
+        pending.unplaced().meant(quad);
+        pace();
+      }
+    }
+    notesInserts = false;
+    copies(store.graph(), store.graph()).apply();
+    notesInserts = true;
   }
 
   private Found copies(Term source, Term target) {

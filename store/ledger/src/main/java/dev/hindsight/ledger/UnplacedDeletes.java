@@ -3,6 +3,7 @@ package dev.hindsight.ledger;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
@@ -13,6 +14,9 @@ import java.util.stream.LongStream;
  * What a write asked to remove without knowing a store for it: triples that name no graph, and the
  * quads of graphs that have no home. Replicas hear only of what was found. The repair of an earlier
  * delete needs the rest, so the ledger keeps a digest of each.
+ *
+ * <p>Replicas cannot tell either that a write has emptied a store and put its own graph back, so as
+ * to clear the others. Such a write notes that here, and which quads it did mean to add there.
  *
  * @param stores the mask of those from which it would have removed them
  * @param digests sorted
@@ -27,6 +31,10 @@ public record UnplacedDeletes(long stores, long[] digests) {
   private static final long TOO_MANY = 0;
 
   private static final long NAMED_GRAPHS = 1;
+
+  /** It is mixed into the digests about a graph that is put back, so that they cover no quad. */
+  private static final long PUT_BACK = 2;
+
   private static final int MOST = 250_000;
   private static final int ENTRY_BYTES = 96;
   private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
@@ -69,6 +77,16 @@ public record UnplacedDeletes(long stores, long[] digests) {
     /** Every graph but the stores' own, which always have a home. */
     public void namedGraphs() {
       add(NAMED_GRAPHS);
+    }
+
+    /** A graph whose quads it deletes and adds again, though it was not asked to touch them. */
+    public void putBack(Term graph) {
+      add(digest(PUT_BACK, graph.hash()));
+    }
+
+    /** A quad of such a graph that it was asked to add. */
+    public void meant(Quad quad) {
+      add(digest(PUT_BACK, quad.subject().hash(), quad.predicate().hash(), quad.object().hash()));
     }
 
     public void addAll(UnplacedDeletes more) {
@@ -133,6 +151,12 @@ public record UnplacedDeletes(long stores, long[] digests) {
         || has(graph)
         || has(digest(triple, graph))
         || (has(NAMED_GRAPHS) && !GraphHomes.isOwn(quad[3].toTerm()));
+  }
+
+  /** Whether a quad that their write adds was only {@linkplain Builder#putBack put back}. */
+  public boolean isPutBack(Slice[] quad) {
+    return has(digest(PUT_BACK, quad[3].hash()))
+        && !has(digest(PUT_BACK, quad[0].hash(), quad[1].hash(), quad[2].hash()));
   }
 
   private boolean has(long digest) {

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -121,6 +123,18 @@ final class LaterWrites {
         .filter(clear -> clear.header.kind() == kind && VersionSpan.anyHas(writes, clear.version))
         .map(clear -> clear.header.value())
         .collect(Collectors.toSet());
+  }
+
+  /** The stores that each of some writes has emptied, by version. */
+  SortedMap<Long, List<String>> emptyings(VersionSpan writes) {
+    return clears.stream()
+        .filter(
+            clear -> clear.header.kind() == ChangeLine.Kind.EMPTIED && writes.has(clear.version))
+        .collect(
+            Collectors.groupingBy(
+                Clear::version,
+                TreeMap::new,
+                Collectors.mapping(clear -> clear.header.value(), Collectors.toList())));
   }
 
   /** The headers of the prefixes that a store has given up. */

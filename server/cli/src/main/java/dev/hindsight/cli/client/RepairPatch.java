@@ -32,8 +32,14 @@ import org.jspecify.annotations.Nullable;
  * only the last of them tells which have been undone.
  */
 final class RepairPatch {
-  /** The rank of a quad that stays away. Any other has the place of its store. */
+  /** The rank of a quad that stays away. In an undelete, others have their store's place. */
   private static final int OVERRIDDEN = Integer.MAX_VALUE;
+
+  // The ranks of one write's rows, whose deletes come first.
+  private static final int DELETED = 0;
+  private static final int ADDED = 1;
+
+  private static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
 
   private final GatewayClient client;
   private final @Nullable String store;
@@ -71,7 +77,7 @@ final class RepairPatch {
 
   /** Adds the quads that the bad write deleted, if no later write has named or cleared them. */
   void undelete() throws IOException {
-    try (LastRows rows = new LastRows(Path.of(System.getProperty("java.io.tmpdir")))) {
+    try (LastRows rows = new LastRows(SCRATCH)) {
       List<String> stores = storesOfBad();
       for (int place = 0; place < stores.size(); place++) {
         int own = place;
@@ -123,10 +129,14 @@ final class RepairPatch {
         _ -> true,
         (row, rank) -> {
           if (rank == wanted) {
-            out.accept("A" + new String(row.array(), row.offset(), row.length(), UTF_8));
+            out.accept("A" + text(row));
           }
         });
     out.accept("TC .");
+  }
+
+  private static String text(Slice row) {
+    return new String(row.array(), row.offset(), row.length(), UTF_8);
   }
 
   /** Without the letter that says whether it adds or deletes. */
@@ -180,6 +190,61 @@ final class RepairPatch {
   }
 
   private void copy(VersionSpan writes) throws IOException {
+    long reached = writes.after();
+    for (var emptying : later.emptyings(writes).entrySet()) {
+      copyWhole(new VersionSpan(reached, emptying.getKey() - 1));
+      reached = emptying.getKey();
+      copyEmptying(new VersionSpan(reached - 1, reached), emptying.getValue());
+    }
+    copyWhole(new VersionSpan(reached, writes.through()));
+  }
+
+  /**
+   * Leaves out the quads of the stores' own graphs that a write has only deleted and put back. The
+   * bad write may have added them.
+   */
+  private void copyEmptying(VersionSpan write, List<String> stores) throws IOException {
+    List<String> own = stores.stream().map(Store.GRAPH_PREFIX::concat).toList();
+    try (LastRows rows = new LastRows(SCRATCH)) {
+      for (String each : stores) {
+        try (ChangesAnswer stream =
+            ask(each, write.after(), write.through(), List.of("put-back", true))) {
+          stream.forEachLine(
+              line -> {
+                if (line.kind() == ChangeLine.Kind.ADD) {
+                  add(rows, line, OVERRIDDEN);
+                }
+              });
+        }
+      }
+      readStanding(
+          store,
+          write,
+          applied(),
+          line -> {
+            if (line.isQuad() && own.contains(line.graph())) {
+              add(rows, line, line.kind() == ChangeLine.Kind.ADD ? ADDED : DELETED);
+              return;
+            }
+            if (line.kind() == ChangeLine.Kind.COMMIT) {
+              printChanges(rows);
+            }
+            out.accept(line.text());
+          });
+    }
+  }
+
+  private void printChanges(LastRows rows) {
+    rows.drain(
+        _ -> true,
+        (row, rank) -> {
+          if (rank != OVERRIDDEN) {
+            out.accept((rank == ADDED ? "A" : "D") + text(row));
+          }
+        });
+  }
+
+  private void copyWhole(VersionSpan writes) throws IOException {
     readStanding(store, writes, applied(), line -> out.accept(line.text()));
   }
 

@@ -35,6 +35,7 @@ public final class ChangeStream {
           "era",
           "clears",
           "missed-by",
+          "put-back",
           "until",
           "store",
           "all-stores",

@@ -14,7 +14,8 @@ import java.util.List;
 
 /**
  * Serves {@code missed-by}, which asks only for the quads that some later writes would have removed
- * had they found them. Their digests stay in the gateway, since they may tell of hidden stores.
+ * had they found them, and {@code put-back}. The digests stay in the gateway, since they may tell
+ * of hidden stores.
  */
 final class MissedQuads {
 
@@ -27,14 +28,18 @@ final class MissedQuads {
       Range range,
       PatchAnswer answer,
       MemoryAccount.Holding memory) {
-    List<String> spans = exchange.parameters().all("missed-by");
+    boolean putBack = exchange.parameters().flag("put-back");
+    List<VersionSpan> spans =
+        putBack
+            ? List.of(new VersionSpan(range.since(), range.through()))
+            : exchange.parameters().all("missed-by").stream().map(VersionSpan::parse).toList();
     if (spans.isEmpty()) {
       return true;
     }
     List<UnplacedDeletes> parts = new ArrayList<>();
     long lastUnknown = 0;
-    for (String text : spans) {
-      VersionSpan span = VersionSpan.parse(text);
+    for (VersionSpan span : spans) {
+      requireFitting(range, span, putBack);
       UnplacedDeletes.Recalled part = recall(exchange, ledger, range, span);
       memory.add(2 * part.known().stream().mapToLong(UnplacedDeletes::bytes).sum());
       parts.addAll(part.known());
@@ -52,19 +57,25 @@ final class MissedQuads {
         Fiber.inOneGo(
             parts.stream().mapToInt(part -> part.digests().length).sum(),
             () -> UnplacedDeletes.union(parts));
-    answer.keepOnly(all::cover);
+    answer.keepOnly(putBack ? all::isPutBack : all::cover);
     return !all.isEmpty();
   }
 
-  private static UnplacedDeletes.Recalled recall(
-      Exchange exchange, LedgerClient ledger, Range range, VersionSpan span) {
-    if (span.after() < range.through()
+  private static void requireFitting(Range range, VersionSpan span, boolean putBack) {
+    if ((putBack ? span.through() != span.after() + 1 : span.after() < range.through())
         || span.isEmpty()
         || span.through() > range.catalog().version()
         || Long.bitCount(range.stores()) != 1) {
       throw new HindsightException(
-          ErrorCode.BAD_REQUEST, "'missed-by' needs a store, and versions  after 'until'");
+          ErrorCode.BAD_REQUEST,
+          putBack
+              ? "'put-back' needs a store, and one version"
+              : "'missed-by' needs a store, and versions after 'until'");
     }
+  }
+
+  private static UnplacedDeletes.Recalled recall(
+      Exchange exchange, LedgerClient ledger, Range range, VersionSpan span) {
     return range.catalog().level() < UnplacedDeletes.LEVEL
         ? new UnplacedDeletes.Recalled(List.of(), span.through())
         : exchange.await(

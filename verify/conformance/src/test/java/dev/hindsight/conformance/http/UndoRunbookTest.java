@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands of docs/runbooks/undo-delete.md as they are printed. */
 class UndoRunbookTest extends OnTwoClusters {
@@ -283,14 +282,29 @@ class UndoRunbookTest extends OnTwoClusters {
     }
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void theReplayOfAClearOfNamedGraphsAddsNothing() throws IOException {
-    primary.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
-    long bad = version(primary.send("POST", "/load", "text/turtle", OnSmallCluster.numbered(3000)));
-    primary.update("CLEAR NAMED").ok();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CLEAR NAMED",
+        "INSERT DATA { <urn:s> <urn:bad> 1 }; DELETE DATA { <urn:s> <urn:old> 1 }; CLEAR NAMED; INSERT DATA { <urn:s> <urn:bad> 2 }; DROP NAMED",
+        "DROP ALL; INSERT DATA { <urn:s> <urn:bad> 1 }"
+      })
+  void theReplayOfAnEmptyingAddsOnlyWhatItWasAskedTo(String update) throws IOException {
+    for (Client client : List.of(primary, other)) {
+      client.send("POST", "/claim?store=a&prefix=urn:doc:").ok();
+      client
+          .update(
+              "INSERT DATA { <urn:s> <urn:old> 1, 2 GRAPH <urn:doc:1> { <urn:s> <urn:old> 3 } }")
+          .ok();
+    }
+    String file = OnSmallCluster.numbered(3000) + "<urn:s> <urn:bad> 1, 2, 3; <urn:old> 2 .";
+    long bad = version(primary.send("POST", "/load", "text/turtle", file));
+    for (Client client : List.of(primary, other)) {
+      client.update(update).ok();
+      client.update("INSERT DATA { <urn:s> <urn:last> 1 }").ok();
+    }
     runSection("Roll the store back", "a", bad);
-    assertEquals(0, export(primary).size());
+    assertEquals(export(other), export(primary));
   }
 
   @Test
