@@ -10,16 +10,18 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/** One shard's part of the room that a process gives to retained changes. For any thread. */
+/**
+ * One shard's part of the room that a process gives to retained changes. That is the whole disk
+ * unless the operator limits it, since changes cannot be made again. For any thread.
+ */
 final class ChangeBudget implements AutoCloseable {
 
   /** The operator's limit on their share of the disk. */
   private static final int MOST_PERCENT = Integer.getInteger("hindsight.changesDiskPercent", 100);
 
-  /** Even on a full disk, so that a reader who keeps up can go on. */
+  /** Whatever the limit, so that a reader who keeps up can go on. */
   static final long LEAST_BYTES = 16 << 20;
 
   private static final Pool IN_PROCESS = new Pool();
@@ -33,21 +35,17 @@ final class ChangeBudget implements AutoCloseable {
   }
 
   private final File disk;
-  private final LongSupplier assuredBytes;
+  private final int percent;
   private final Map<ChangeBudget, Long> used;
   private final Map<Object, Integer> holders;
   private Set<Object> held = Set.of();
 
   ChangeBudget(File disk) {
-    this(disk, IN_PROCESS);
+    this(disk, IN_PROCESS, MOST_PERCENT);
   }
 
-  ChangeBudget(File disk, Pool pool) {
-    this(disk, pool, () -> new SharedDisk(disk.toPath()).assuredBytes(disk.getTotalSpace()));
-  }
-
-  ChangeBudget(File disk, Pool pool, LongSupplier assuredBytes) {
-    this.assuredBytes = assuredBytes;
+  ChangeBudget(File disk, Pool pool, int percent) {
+    this.percent = percent;
     this.disk = disk;
     used = pool.used;
     holders = pool.holders;
@@ -95,15 +93,11 @@ final class ChangeBudget implements AutoCloseable {
    * Hears what the shard's changes take, and says what they may. The largest logs give way first.
    */
   long allowance(long bytes) {
-    used.put(this, bytes);
-    long all = used.values().stream().mapToLong(Long::longValue).sum();
-    long diskBytes = disk.getTotalSpace();
-    // They may take as much as they leave free, for loads and merges.
-    long room = (disk.getUsableSpace() - DiskReserve.bytes(diskBytes) + all) / 2;
-    if (room < diskBytes / SharedDisk.DISK_PER_ASSURED) {
-      room = Math.max(room, assuredBytes.getAsLong());
+    if (percent >= 100) {
+      return Long.MAX_VALUE;
     }
-    long left = Math.min(diskBytes / 100 * MOST_PERCENT, room);
+    used.put(this, bytes);
+    long left = disk.getTotalSpace() / 100 * percent;
     long[] others =
         used.entrySet().stream()
             .filter(each -> each.getKey() != this)
@@ -118,6 +112,10 @@ final class ChangeBudget implements AutoCloseable {
       }
     }
     return Math.max(LEAST_BYTES, left / sharing);
+  }
+
+  long spareBytes() {
+    return DiskReserve.spareBytes(disk);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.core.Folders;
 import dev.hindsight.wire.Fiber;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +29,18 @@ class ReplicaRunbooksTest {
   private static void wipe(TestCluster cluster, String node) throws IOException {
     cluster.command("stop", node);
     Folders.delete(cluster.local().process(node).folder());
+  }
+
+  /** How many rollback states and large changes a node has. */
+  private static long historyOf(TestCluster cluster, String node) {
+    return foldersIn(cluster.local().process(node).folder().resolve("replica").toFile(), "shard-.*")
+        .flatMap(shard -> foldersIn(shard, "kept|changes-.*"))
+        .flatMap(kind -> foldersIn(kind, "[\\d-]+"))
+        .count();
+  }
+
+  private static Stream<File> foldersIn(File parent, String names) {
+    return Stream.of(parent.listFiles(each -> each.isDirectory() && each.getName().matches(names)));
   }
 
   /** Sends each write until it is acknowledged, and gives their quads. */
@@ -55,7 +68,13 @@ class ReplicaRunbooksTest {
           .succeeded();
       String version = succeeds("backup", "--url", url, folder.resolve("saved")).split(" ", -1)[2];
       Map<String, ?> own =
-          Map.of("my-cluster", cluster.local().folder(), "--to 4", "--to " + version);
+          Map.of(
+              "my-cluster",
+              cluster.local().folder(),
+              "--to 4",
+              "--to " + version,
+              "$KEEP",
+              1_000_000);
       Runbook deadReplica = new Runbook("dead-replica.md", url, folder, own);
       AtomicBoolean done = new AtomicBoolean();
       CompletableFuture<List<String>> written =
@@ -66,7 +85,12 @@ class ReplicaRunbooksTest {
         // Its first step needs some holder of the data, so the other disks are lost only by the
         // drop.
         deadReplica.run("If every replica lost its disk");
+        // The restore has left a state and a change.
+        while (historyOf(cluster, "genes-s0-r2") < 2) {
+          Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(100));
+        }
         new Runbook("full-disk.md", url, folder, own).run("What to do");
+        assertEquals(0, historyOf(cluster, "genes-s0-r2"));
       } finally {
         done.set(true);
       }
