@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -19,12 +20,21 @@ import java.util.regex.Pattern;
  */
 public record Runbook(String page, String url, Path folder, Map<String, ?> own) {
   public void run(String heading) throws IOException {
+    run(heading, _ -> true);
+  }
+
+  /** Runs only some lines, where a section offers a choice. */
+  public void run(String heading, Predicate<String> chosen) throws IOException {
     String section =
         Files.readString(Path.of("../../docs/runbooks", page))
             .split("# " + heading, -1)[1]
             .split("\n#", -1)[0];
     List<String> lines =
-        section.lines().filter(each -> each.matches(" *(\\$ )?hindsight .*[^&]")).toList();
+        section
+            .lines()
+            .filter(each -> each.matches(" *(\\$ )?hindsight .*[^&]"))
+            .filter(chosen)
+            .toList();
     assertFalse(lines.isEmpty(), heading);
     for (String line : lines) {
       runLine(line.replaceFirst(".*?hindsight ", "").replaceFirst(" +#.*", ""));
@@ -35,7 +45,7 @@ public record Runbook(String page, String url, Path folder, Map<String, ?> own) 
     String line =
         printed.startsWith("cluster ") || printed.contains("--url")
             ? printed
-            : printed.replaceFirst(" ", " --url " + url + " ");
+            : printed.replaceFirst("(?= > )|$", " --url " + url);
     for (Map.Entry<String, ?> example : own.entrySet()) {
       line = line.replace(example.getKey(), example.getValue().toString());
     }
@@ -46,7 +56,9 @@ public record Runbook(String page, String url, Path folder, Map<String, ?> own) 
                 .matcher(parts[0])
                 .results()
                 .map(word -> word.group().replace("'", ""))
-                .map(word -> word.matches("saved|.*\\.rdfp") ? folder.resolve(word) : word)
+                .map(
+                    word ->
+                        word.matches("saved|.*\\.(rdfp|rq|token)") ? folder.resolve(word) : word)
                 .toArray());
     if (parts.length > 1) {
       Files.writeString(folder.resolve(parts[1]), out);

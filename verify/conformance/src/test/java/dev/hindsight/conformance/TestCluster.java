@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.cli.Main;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.core.Folders;
 import dev.hindsight.node.config.ClusterConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -98,6 +99,12 @@ public final class TestCluster implements AutoCloseable {
     if (Main.run(all.toArray(String[]::new)) != 0) {
       throw new IllegalStateException("failed: hindsight " + String.join(" ", all));
     }
+  }
+
+  /** Stops a node, and deletes its folder. */
+  public void wipe(String node) throws IOException {
+    command("stop", node);
+    Folders.delete(local().process(node).folder());
   }
 
   /** For its configuration, and its nodes' processes and folders. */
