@@ -20,6 +20,9 @@ public final class Strays {
   /** By store, a bracket and then what the names of all its strays are known to begin with. */
   private static final String PUT_OFF = "strays/v1/";
 
+  /** The version before the last repair that took graphs from a store. */
+  private static final String PARTED = "parted/v1";
+
   private static final int MOST_PREFIX_CHARACTERS = 200;
 
   private Strays() {}
@@ -124,13 +127,20 @@ public final class Strays {
             + URLEncoder.encode(graph.text(), StandardCharsets.UTF_8));
   }
 
+  /** Notes that a repair is about to take graphs from some stores. */
+  public static Change.Setting partingAfter(long version) {
+    return new Change.Setting(PARTED, Long.toString(version));
+  }
+
   /**
-   * Whether the repair has parted a store from a graph that it had at a version. A store loses a
-   * name in one other way, by giving up its prefix.
+   * Whether the repair has parted a store from a graph that it had at a version. A store also loses
+   * names to an operator who takes them, and by giving up its prefixes.
    */
   public static Predicate<Term> takenSince(Catalog catalog, int store, long version) {
     List<GraphHomes.Claim> released = catalog.releasedAfter(store, version);
-    boolean mayHaveLost = catalog.emptiedVersion(store) > version;
+    boolean mayHaveLost =
+        catalog.emptiedVersion(store) > version
+            && Long.parseLong(catalog.settings().getOrDefault(PARTED, "-1")) >= version;
     return graph ->
         mayHaveLost
             && catalog.home(graph) != store

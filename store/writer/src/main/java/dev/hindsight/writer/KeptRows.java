@@ -35,7 +35,9 @@ record KeptRows(Path file, LoadStatistics statistics, Map<Term, Term> newNames) 
               Term name = newNames.getOrDefault(graph, graph);
               if (graphs.enter(name, false) != store.id()) {
                 throw new HindsightException(
-                    ErrorCode.CONFLICT, "the kept graph " + name + " now lives in another store");
+                    ErrorCode.CONFLICT,
+                    "the kept graph %s now lives in another store; empty it there, and take its name back with /claim?store=%s&take=true"
+                        .formatted(name, store.name()));
               }
             });
     return new KeptRows(file, statistics, newNames);

@@ -236,6 +236,7 @@ public final class StrayGraphs {
     if (moved.isEmpty() && renamed.isEmpty()) {
       Fiber.await(backend.writer().write(write));
     } else {
+      Fiber.await(backend.ledger().amend(Strays.partingAfter(catalog.version())));
       load(
           write.withReads(readsOf(moved, renamed.keySet(), store, catalog)),
           quads -> {

@@ -245,6 +245,18 @@ class GraphHomesTest {
   }
 
   @Test
+  void aRollbackDoesNotRenameAGraphWhoseNameAnOperatorTook() {
+    long good = version(insert(client, "store=b", "urn:g"));
+    List<String> before = client.quads();
+    replaceB("<urn:new> <urn:p> <urn:o> .");
+    client.send("POST", "/claim?store=a&take=true", "text/plain", "urn:g").ok();
+    assertEquals("409 CONFLICT", client.send("POST", "/rollback?store=b&to=" + good).problem());
+    client.send("POST", "/claim?store=b&take=true", "text/plain", "urn:g").ok();
+    client.send("POST", "/rollback?store=b&to=" + good).ok();
+    assertEquals(before, client.quads());
+  }
+
+  @Test
   void aStoreThatGaveAStrayBackCanBeRolledBackToBeforeThat() throws Exception {
     claim();
     insert(client, "", "urn:doc:1").ok();
