@@ -1,15 +1,12 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardStore;
+import dev.hindsight.storage.FrozenSegments;
 import dev.hindsight.storage.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
@@ -19,16 +16,10 @@ public final class SegmentQuads {
 
   private SegmentQuads() {}
 
-  /** It blocks, and needs room for a folder beside the file. */
+  /** It blocks. */
   public static void read(Path file, Consumer<Quad> quads) throws IOException {
-    Path scratch = file.resolveSibling(file.getFileName() + "-read");
-    try (ShardStore alone = ShardStore.open(scratch)) {
-      alone.apply(1, ShardChange.NONE.withSegments(List.of(), List.of(file)));
-      try (ShardView view = alone.view(1)) {
-        read(view, quads);
-      }
-    } finally {
-      Folders.delete(scratch);
+    try (ShardView view = FrozenSegments.ofFile(file)) {
+      read(view, quads);
     }
   }
 
