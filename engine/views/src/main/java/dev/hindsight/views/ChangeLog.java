@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -30,18 +31,32 @@ final class ChangeLog {
   final class Commit {
     private final long version;
     private final @Nullable CommitRecord record;
+
+    /** The mask of the stores in which anything may have changed, whatever a record lists. */
+    private final long unlisted;
+
     private volatile @Nullable List<Quad> quads;
     private volatile boolean decoded;
 
-    private Commit(long version, @Nullable CommitRecord record) {
-      this.version = version;
-      this.record = record;
+    private Commit(Change change, Catalog after) {
+      version = after.version();
+      record = change instanceof CommitRecord own ? own : null;
+      unlisted =
+          switch (change) {
+            case LayoutChange step -> step.addedOrDropped(after.layout());
+            case CommitRecord vague when vague.isVague() ->
+                after.layout().stores().stream()
+                    .mapToLong(Store::mask)
+                    .filter(vague::changesAny)
+                    .sum();
+            default -> 0;
+          };
     }
 
     /** All that it inserted or deleted, whether or not that changed anything. Null if unknown. */
     @Nullable List<Quad> quads() {
       if (!decoded) {
-        quads = record == null ? List.of() : decode(record);
+        quads = unlisted != 0 ? null : record == null ? List.of() : decode(record);
         decoded = true;
       }
       return quads;
@@ -49,6 +64,9 @@ final class ChangeLog {
 
     /** Whether it may have changed a predicate's triples. */
     boolean mayChange(Term predicate) {
+      if (unlisted != 0) {
+        return true;
+      }
       return record != null
           && (mayHaveHeld(record.wholeStores(), predicate)
               || record.effects().stream()
@@ -62,7 +80,7 @@ final class ChangeLog {
     }
 
     private boolean changesAny(long stores) {
-      return record != null && record.changesAny(stores);
+      return (unlisted & stores) != 0 || (record != null && record.changesAny(stores));
     }
 
     private static @Nullable List<Quad> decode(CommitRecord record) {
@@ -107,19 +125,16 @@ final class ChangeLog {
   /** Unless it is wanted, this change and all before it are forgotten. */
   void add(Change change, Catalog after, boolean wanted) {
     long version = after.version();
-    // Data goes outside a commit when a store is dropped.
+    Commit commit = new Commit(change, after);
     boolean known =
         wanted
-            && (change instanceof CommitRecord
-                || (after.homes() == latest.homes()
-                    && !(change instanceof LayoutChange.DropStore)));
+            && (commit.record != null || commit.unlisted != 0 || after.homes() == latest.homes());
     while (oldest < version
         && (!known || bytes.get() > limitBytes || version - oldest >= VERSIONS)) {
       Commit dropped = commits.getAndSet(place(oldest++), null);
       bytes.addAndGet(dropped == null ? 0 : -dropped.bytes());
     }
     if (known) {
-      Commit commit = new Commit(version, change instanceof CommitRecord record ? record : null);
       commits.set(place(version), commit);
       bytes.addAndGet(commit.bytes());
     }

@@ -5,8 +5,11 @@ import static dev.hindsight.views.ViewedFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -81,6 +84,25 @@ final class ViewsTest {
     federation.stores.clear(0);
     federation.stores.forget(0, iri("drug"));
     assertEquals(rowOf(Term.integer(0)), federation.ask(COUNT).rows());
+  }
+
+  @Test
+  void aStoreThatIsDroppedOrAddedChangesOnlyTheViewsThatMayReadIt() {
+    Catalog before = federation.stores.catalog();
+    ChangeLog log = new ChangeLog(before, 1 << 20);
+    for (LayoutChange step :
+        List.of(
+            new LayoutChange.DropStore("s1"),
+            new LayoutChange.AddStore("s1", List.of(List.of("n"))))) {
+      Catalog after = before.apply(step);
+      log.add(step, after, true);
+
+      assertEquals(List.of(), log.between(before.version(), after.version(), 1));
+      ChangeLog.Commit seen = log.between(before.version(), after.version(), 2).getFirst();
+      assertNull(seen.quads());
+      assertTrue(seen.mayChange(iri("drug")));
+      before = after;
+    }
   }
 
   @Test

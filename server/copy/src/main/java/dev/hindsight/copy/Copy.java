@@ -65,6 +65,7 @@ final class Copy {
   private long shown;
   private volatile @Nullable CompactStore tables;
   private long ownVersion;
+  private volatile boolean hasDroppedTerms;
 
   /** Why it follows nothing any more. */
   private volatile @Nullable String ending;
@@ -151,6 +152,23 @@ final class Copy {
     reviewCoverage();
     heard = to;
     publish();
+  }
+
+  /** Clears a dropped store's rows. It ends instead if it is still catching up with that store. */
+  synchronized void dropped(int id, Catalog after) {
+    if (hasEnded() || lags.containsKey(id)) {
+      jumped(after);
+      return;
+    }
+    hasDroppedTerms = true;
+    ownVersion = requireNonNull(tables).apply(id, EMPTYING, null);
+    heard = after;
+    publish();
+  }
+
+  /** Whether it has outlived a store. It is then neither saved nor lent, and must be replaced. */
+  boolean hasDroppedTerms() {
+    return hasDroppedTerms;
   }
 
   private void take(CommitRecord record, Catalog after) {
@@ -418,9 +436,9 @@ final class Copy {
     return lags.values().stream().anyMatch(lag -> lag.failures >= STUCK_FAILURES);
   }
 
-  /** Where the copy stands if no store lags, and otherwise null. */
+  /** Where the copy stands if no store lags or was dropped, and otherwise null. */
   synchronized @Nullable Position positionIfCurrent() {
-    return lags.isEmpty() && !hasEnded() ? Position.of(heard) : null;
+    return lags.isEmpty() && !hasEnded() && !hasDroppedTerms ? Position.of(heard) : null;
   }
 
   synchronized Catalog heard() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.core.Folders;
 import dev.hindsight.ledger.CommitListener;
@@ -63,6 +64,19 @@ final class HeldCopies implements CommitListener, Room {
   @Override
   public void changedVaguely(CommitRecord record, Catalog after) {
     changed(record, after);
+  }
+
+  /** Only the copy in service goes on, so that the other stores' queries notice nothing. */
+  @Override
+  public synchronized void dropped(LayoutChange.DropStore change, Catalog after) {
+    heard = after;
+    for (Kept kept : all()) {
+      if (kept == current) {
+        kept.copy.dropped(Long.numberOfTrailingZeros(change.stores(after.layout())), after);
+      } else {
+        kept.copy.jumped(after);
+      }
+    }
   }
 
   @Override

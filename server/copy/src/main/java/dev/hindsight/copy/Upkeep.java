@@ -178,9 +178,15 @@ final class Upkeep implements AutoCloseable {
       }
       boolean active = System.nanoTime() - askedNanos < WANTED_NANOS;
       if (++ticks % TICKS_PER_REVIEW == 0 || woken) {
+        Kept serving = held.current();
+        Copy outlived = serving != null && serving.copy().hasDroppedTerms() ? serving.copy() : null;
+        tried = outlived == null ? tried : CopyScope.NOTHING;
         tidy();
         if (active) {
           review();
+        }
+        if (outlived != null && (held.next() == null || lastBuildFailed)) {
+          outlived.end("a store was dropped");
         }
       }
       wanted = active;
@@ -330,6 +336,7 @@ final class Upkeep implements AutoCloseable {
       // A copy that still fits serves on until this gateway is given a group.
       return;
     } else if (serving == null
+        || serving.copy().hasDroppedTerms()
         || !(serving.copy().scope().contains(share.scope())
             || serving.rescoping().isWorthIt(share, catalog))) {
       buildAfterRest(catalog, share, share.reason(), true);

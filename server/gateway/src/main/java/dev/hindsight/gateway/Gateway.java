@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.copy.ServingCopies;
 import dev.hindsight.copy.placement.Demands;
 import dev.hindsight.copy.placement.Membership;
@@ -339,12 +340,21 @@ public final class Gateway implements AutoCloseable {
             }
           }
 
-          // The cache knows which stores each result needs, so it keeps those of all others.
           @Override
           public void changedVaguely(CommitRecord record, Catalog after) {
+            changedWholly(record, after);
+          }
+
+          @Override
+          public void dropped(LayoutChange.DropStore change, Catalog after) {
+            changedWholly(change, after);
+          }
+
+          // Results and views know their stores, so those of all others are kept.
+          private void changedWholly(dev.hindsight.catalog.Change change, Catalog after) {
             filters.jumped(after);
-            results.changed(record, after);
-            views.jumped(after);
+            results.changed(change, after);
+            views.changed(change, after);
           }
 
           @Override

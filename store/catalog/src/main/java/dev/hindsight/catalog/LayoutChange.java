@@ -54,6 +54,15 @@ public sealed interface LayoutChange extends Change {
     };
   }
 
+  /** The mask of the store that it has added or dropped, which is all that a query can notice. */
+  default long addedOrDropped(Layout after) {
+    return switch (this) {
+      case AddStore _, DropStore _ -> stores(after);
+      case Guarded guarded -> guarded.step.addedOrDropped(after);
+      default -> 0;
+    };
+  }
+
   private static long maskOf(String name, Layout layout) {
     return 1L << layout.stores().stream().takeWhile(store -> !store.name().equals(name)).count();
   }

@@ -3,6 +3,7 @@ package dev.hindsight.ledger;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.LayoutChange;
 
 /**
  * Hears every change in order, before any snapshot shows its version. Calls come one at a time,
@@ -19,6 +20,11 @@ public interface CommitListener {
 
   /** A commit whose record does not list all that it touches. It counts as a jump, by default. */
   default void changedVaguely(CommitRecord record, Catalog after) {
+    jumped(after);
+  }
+
+  /** A store's data has gone with no commit. It counts as a jump, by default. */
+  default void dropped(LayoutChange.DropStore change, Catalog after) {
     jumped(after);
   }
 

@@ -3,10 +3,13 @@ package dev.hindsight.query.cache;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.query.Query;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,10 @@ final class VisibleWrites {
   private final WriteClock anywhere = new WriteClock(CLOCK_BYTES);
 
   private final WriteClock byStore = WriteClock.byStore(CLOCK_BYTES / 2);
+
+  /** By store, the version at which it was last added or dropped. */
+  private final AtomicLongArray replaced = new AtomicLongArray(Store.MAX_STORES);
+
   private @Nullable Catalog heard;
 
   void changed(Change change, Catalog after) {
@@ -36,6 +43,15 @@ final class VisibleWrites {
               .forEach(store -> clock.touch(Dependence.HOMES, store, after.version()));
         }
       }
+    } else if (before != null
+        && change instanceof LayoutChange step
+        && step.addedOrDropped(after.layout()) != 0) {
+      Store.idsIn(step.addedOrDropped(after.layout()))
+          .forEach(
+              store -> {
+                anywhere.touchAll(after.version());
+                replaced.set(store, after.version());
+              });
     } else if (rehomed) {
       jumped(after);
     }
@@ -56,8 +72,13 @@ final class VisibleWrites {
   }
 
   boolean untouchedSince(long version, long[] regions, Query query, Dependence dependence) {
-    if (query.stores() == ReadSet.ALL_STORES || regions.length == 0) {
+    if (query.stores() == ReadSet.ALL_STORES) {
       return anywhere.untouchedSince(regions, version);
+    }
+    for (long rest = query.stores(); rest != 0; rest &= rest - 1) {
+      if (replaced.get(Long.numberOfTrailingZeros(rest)) > version) {
+        return false;
+      }
     }
     Catalog catalog = query.catalog();
     long needed =

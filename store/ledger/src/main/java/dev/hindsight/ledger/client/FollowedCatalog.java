@@ -93,9 +93,9 @@ public final class FollowedCatalog {
     Catalog current = before;
     for (Change change : news.after(before.version())) {
       current = current.apply(change);
-      // Listeners follow what a record lists, so any other change to the data is a gap.
+
       for (CommitListener listener : listeners) {
-        tell(listener, change instanceof LayoutChange.DropStore ? null : change, current);
+        tell(listener, change, current);
       }
     }
     if (current != before) {
@@ -123,6 +123,8 @@ public final class FollowedCatalog {
         listener.jumped(after);
       } else if (change instanceof CommitRecord record && record.isVague()) {
         listener.changedVaguely(record, after);
+      } else if (change instanceof LayoutChange.DropStore drop) {
+        listener.dropped(drop, after);
       } else {
         listener.changed(change, after);
       }

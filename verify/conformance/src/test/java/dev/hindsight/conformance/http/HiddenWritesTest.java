@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How a token of store b is served does not change with large writes to other stores. */
 class HiddenWritesTest extends OnSmallCluster {
@@ -84,17 +83,28 @@ class HiddenWritesTest extends OnSmallCluster {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aDropGoesUnnoticed() {
     cluster.ledger().amend(new LayoutChange.AddStore("c", List.of(List.of("a")))).join();
     load("c", numbered(3000));
     await(() -> "copy".equals(client.get(LIGHT).ok().header("Hindsight-Served")));
     awaitServed();
 
+    String count = "SELECT (COUNT(?o) AS ?n) { <urn:s1> ?p ?o }";
+    client.update("INSERT DATA { GRAPH <urn:store:c> { <urn:s1> <urn:q> 1 } }").ok();
+    for (Client reader : List.of(client, tenant)) {
+      await(() -> "cache".equals(reader.query(count).ok().header("Hindsight-Served")));
+    }
+    assertEquals(List.of("2"), client.rows(count));
     String before = metric(BUILDS);
     cluster.ledger().amend(new LayoutChange.DropStore("c")).join();
 
-    assertEquals(List.of("view", "copy"), served());
-    assertEquals(before, metric(BUILDS));
+    assertEquals("cache", tenant.query(count).ok().header("Hindsight-Served"));
+    // The copy serves on until a successor, which lacks the dropped terms, takes over.
+    await(
+        () -> {
+          assertEquals("copy", tenant.get(LIGHT).ok().header("Hindsight-Served"));
+          assertEquals(List.of("1"), client.rows(count));
+          return !before.equals(metric(BUILDS));
+        });
   }
 }
