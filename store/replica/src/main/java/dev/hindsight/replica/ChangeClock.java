@@ -15,11 +15,13 @@ final class ChangeClock {
   static final long MOST_LAG_MILLIS = 60_000;
 
   private final RunningAges saved = new RunningAges(Clock::nanos);
+  private final Path folder;
   private final Path name;
   private long savedMillis;
 
   /** If no reading was saved, it goes on from the date of the folder's newest file. */
   ChangeClock(Path folder) {
+    this.folder = folder;
     name = folder.resolveSibling("changes");
     saved.startAt(
         name,
@@ -33,6 +35,21 @@ final class ChangeClock {
 
   private synchronized long nowMillis() {
     return saved.of(name).toMillis();
+  }
+
+  /**
+   * Moves the clock up to the time of day, and the files' dates with it. Release 0.4.0 goes by the
+   * time of day, so after a return to it, files that were dated earlier would end too soon.
+   */
+  synchronized void catchUp() {
+    long now = System.currentTimeMillis();
+    if (now - nowMillis() > 10 * MOST_LAG_MILLIS) {
+      // The files go first, so that a crash can only make them younger.
+      if (SharedDisk.children(folder)
+          .allMatch(file -> file.toFile().setLastModified(now - ageMillis(file)))) {
+        saved.set(name, Duration.ofMillis(now));
+      }
+    }
   }
 
   /** Call it often. It saves the reading once a minute, for restarts and listings. */

@@ -95,6 +95,7 @@ final class ChangeLog implements AutoCloseable {
       }
     }
     clock = new ChangeClock(folder);
+    clock.catchUp();
     parts = new ChangeParts(folder, clock);
     bulk = new BulkChanges(folder, clock);
     scrub = new ScrubSchedule(() -> SharedDisk.children(folder), this::check);

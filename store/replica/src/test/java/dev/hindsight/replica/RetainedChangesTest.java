@@ -265,6 +265,12 @@ class RetainedChangesTest {
       log.maintain();
     }
     assertEquals(kept, Folders.list(shard.resolve("changes-0")));
+
+    // Release 0.4.0, which an operator may go back to, ages files by the time of day.
+    Path fresh = Files.createFile(shard.resolve("fresh"));
+    new ChangeClock(shard.resolve("changes-0")).setAge(fresh, 0);
+    assertTrue(
+        Files.getLastModifiedTime(fresh).toInstant().isAfter(then.plus(Duration.ofDays(29))));
   }
 
   @Test
