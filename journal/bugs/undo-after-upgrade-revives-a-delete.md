@@ -6,4 +6,4 @@ Status: fixed
 - **How it showed.** On 0.4.0, a delete with no graph followed the bad write and found nothing. After the upgrade, `--undelete` added its triple, and exited 0.
 - **Cause.** Only the present level was checked, and not that of the later writes.
 - **Fix.** Versions from before level 2 count as not remembered, so `changes` says so and exits 1. Release 0.4.0 kept nothing from which the right patch could be made.
-- **Test.** None in the project yet.
+- **Test.** `UndoRunbookTest.aRepairSaysThatItCannotKnowTheDeletesFromBeforeAnUpgrade`.

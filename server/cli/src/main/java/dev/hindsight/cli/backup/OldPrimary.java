@@ -4,34 +4,50 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Transfers;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.node.config.Usage;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The cluster whose place a standby takes, if it still answers. */
 final class OldPrimary {
+  /** Enough for a gateway's restart, or a cold start of the ledger. */
+  private static final Duration PATIENCE = Duration.ofSeconds(12);
+
+  private static final Duration PAUSE = Duration.ofMillis(500);
+
   private final GatewayClient client;
 
   OldPrimary(GatewayClient client) {
     this.client = client;
   }
 
-  /** Whether it answers at its address. If not, this says why. It throws if it is refused there. */
-  boolean answersFor(Standby standby) throws IOException {
+  /**
+   * Whether it answers at its address. If not, this says why. It throws if a gateway there refuses
+   * or fails, since that one may take writes again at any moment.
+   *
+   * @param expected whether to throw if there is no answer at all, too
+   */
+  boolean answersFor(Standby standby, boolean expected) throws IOException {
     String absence;
     try {
-      if (Backup.eras(client.json(client.request("/stores"))).containsKey(standby.era())) {
+      if (Backup.eras(stores()).containsKey(standby.era())) {
         return true;
       }
       absence = "another cluster has its address";
+      Usage.require(!expected, absence);
     } catch (IOException | HindsightException failure) {
-      if (!Transfers.mayPass(failure)
+      if (expected
+          || !Transfers.mayPass(failure)
           || (failure instanceof HindsightException known
-              && known.code() == ErrorCode.OVERLOADED)) {
+              && known.code() != ErrorCode.SERVICE_FAILED)) {
         throw failure;
       }
       absence = failure.getMessage();
@@ -39,6 +55,20 @@ final class OldPrimary {
     System.err.printf(
         "The old primary cannot be stopped: %s. If it returns, run this command again.%n", absence);
     return false;
+  }
+
+  private JsonNode stores() throws IOException {
+    long endNanos = System.nanoTime() + Clock.realNanos(PATIENCE);
+    while (true) {
+      try {
+        return client.json(client.request("/stores"));
+      } catch (IOException | HindsightException failure) {
+        if (!Transfers.mayPass(failure) || System.nanoTime() - endNanos > 0) {
+          throw failure;
+        }
+        Fiber.sleepNanos(Clock.realNanos(PAUSE));
+      }
+    }
   }
 
   /** Makes its ledger refuse all later writes. One that is a standby itself refuses them anyway. */

@@ -40,7 +40,8 @@ public final class PromoteCommand implements Callable<Integer> {
   @Option(
       names = "--primary",
       paramLabel = "URL",
-      description = "The old primary's address. Default: the one that the backup was taken from.")
+      description =
+          "The old primary's address, where it must answer. Default: the backup's source, if that answers.")
   @Nullable String primaryUrl;
 
   @Option(
@@ -153,7 +154,7 @@ public final class PromoteCommand implements Callable<Integer> {
                 primaryAuthority == null ? gateway.authority() : primaryAuthority)
             .givingUpAfter(StandbyClient.FIRST_SILENCE)) {
       OldPrimary primary = new OldPrimary(client);
-      if (!primary.answersFor(state)) {
+      if (!primary.answersFor(state, primaryUrl != null)) {
         return;
       }
       Transfers.withRetries(

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.conformance.Runbook;
 import dev.hindsight.conformance.Shell;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.HandoverLease;
 import java.nio.file.Files;
@@ -68,6 +69,20 @@ class PromotionTest extends OnTwoClusters {
     Path token = Files.writeString(folder.resolve("token"), "root-token");
     assertEquals(0, run(other, "promote", guarded, "--primary-token-file", token));
     assertEquals(lastExport(), export(other));
+  }
+
+  @Test
+  void soDoesOneWhoseGatewayAnswersWithoutItsLedger() throws Exception {
+    attach();
+    first.stopLedger();
+    try (var _ = Clock.hurry(10)) {
+      assertEquals(1, run(other, "promote"));
+      first.stopGateways();
+      assertEquals(1, run(other, "promote", "--primary", primary.url()));
+      assertEquals("409 STANDBY", write(other, 1).problem());
+      assertEquals(0, run(other, "promote"));
+    }
+    write(other, 1).ok();
   }
 
   @Test

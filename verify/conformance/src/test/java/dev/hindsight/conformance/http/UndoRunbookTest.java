@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.conformance.Runbook;
 import dev.hindsight.conformance.Shell;
 import java.io.IOException;
@@ -305,6 +306,19 @@ class UndoRunbookTest extends OnTwoClusters {
     }
     runSection("Roll the store back", "a", bad);
     assertEquals(export(other), export(primary));
+  }
+
+  @Test
+  void aRepairSaysThatItCannotKnowTheDeletesFromBeforeAnUpgrade() {
+    fill(primary);
+    long bad = version(primary.update("DELETE WHERE { ?s <urn:note> ?o }"));
+    long later = version(primary.update("DELETE DATA { <urn:s> <urn:note> 'n' }"));
+    assertEquals(0, run(primary, "changes", "--undelete", bad));
+    // It is what the end of an upgrade notes.
+    first.ledger().amend(new Change.Setting("below-level/v1/2", "" + later)).join();
+    Shell repair = Shell.run("changes", "--undelete", bad, "--url", primary.url());
+    assertEquals(1, repair.status());
+    assertTrue(repair.error().contains("no graph up to version " + later), repair::error);
   }
 
   @Test
