@@ -22,8 +22,13 @@
 | A 429 on any gateway excused a failed backup | Only one on its gateway, in the words of its error |
 | After a revocation in doubt, a token could end and work again | Its first 401 is final |
 | The change stream's internal errors were tried again in silence | They fail the run |
+| An outage, and a hit on a gateway, excused failures from an episode's start until every node was ready | An outage begins with the fault that takes a majority. Each ends 10 s after a majority, or that gateway, is ready, if the episode has not ended before |
+| A node under `delay` or `clock` counted as lost | If a majority needs it, a request may only run out of time |
+| Most requests counted as needing every store, even one that only `--features rollbacks` writes to | `Needs` gives each query its stores, and each write that has no receipt |
 
-Still wider than the promises: an excuse lasts from an episode's start until every node is ready, though a majority may be back earlier; a node that is only slowed counts as lost; and most requests count as needing every store.
+The 10 s are what the checker already gave a cluster to notice a fault. A write with a receipt still counts as needing every store that the run writes entries to, since the history does not say where its receipt went. A gateway that is only slowed still counts as hit.
+
+The first run with these excuses, seed 5301 with one replica for each store, found a bug: a write to a healthy store was refused because writes to that store and a dead one had failed.
 
 ## Runs
 

@@ -5,21 +5,23 @@ import dev.hindsight.faults.history.ChangeReplay;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
-import java.util.List;
 import java.util.function.Predicate;
 
 /**
  * Every case in which a failure does not count, each with the promise that allows it. None excuses
- * a wrong or stale answer, or a lost write. One that a fault gives ends with that fault's episode.
+ * a wrong or stale answer, or a lost write. One that a fault gives ends with that fault's episode,
+ * at the latest.
  */
 record Excuses(History history) {
+  /** Deadlines pass between nodes in whole milliseconds, so one may end a little early. */
+  private static final long TIMER_MICROS = 10_000;
+
   /**
    * promises.md: a fault "may cost time". So a gateway that is itself hit need not answer until it
    * is ready again. If somebody else injects the faults, any gateway may be hit.
    */
   boolean isHit(int gateway, long from, long to) {
-    return !history.faultsKnown()
-        || happened(from, to, episode -> episode.gateways().contains(gateway));
+    return !history.faultsKnown() || happened(from, to, episode -> episode.hits(gateway, from, to));
   }
 
   boolean isHit(Exchange exchange) {
@@ -28,13 +30,16 @@ record Excuses(History history) {
 
   /**
    * P3: a request fails while the ledger, or a shard of a store that it needs, has no majority of
-   * nodes that are not hit. It must still name the cause, by its deadline.
+   * nodes that are not hit. It must still name the cause, by its deadline. A majority that is only
+   * slow "may cost time", so then a request may only run out of that.
    */
-  boolean lacksAMajority(Exchange exchange, List<String> needed) {
-    return happened(
-        exchange.start(),
-        exchange.end(),
-        episode -> episode.outage() && !episode.soundStores().containsAll(needed));
+  boolean lacksAMajority(Exchange exchange, Needs needs) {
+    boolean timedOut = exchange.micros() >= Exchange.DEADLINE_SECONDS * 1_000_000L - TIMER_MICROS;
+    return history.episodes().stream()
+        .flatMap(episode -> episode.outages().stream())
+        .filter(outage -> exchange.end() >= outage.from() && exchange.start() <= outage.to())
+        .filter(outage -> timedOut || !outage.onlySlowed())
+        .anyMatch(outage -> outage.stops(needs.write(), needs.stores()));
   }
 
   /** P5: overload gets a 429. That must come in a second, and not for everything. */

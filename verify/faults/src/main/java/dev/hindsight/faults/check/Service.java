@@ -10,7 +10,6 @@ import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.RuleRequest;
 import dev.hindsight.faults.history.TokenRequest;
 import dev.hindsight.faults.history.Write;
-import dev.hindsight.faults.model.Forks;
 import dev.hindsight.faults.model.Stock;
 import java.util.List;
 import java.util.function.Supplier;
@@ -20,7 +19,6 @@ import java.util.stream.Stream;
 record Service(History history, Excuses excuses, Verdict verdict) {
   private static final long GRACE_SECONDS = 5;
   private static final long LATEST_REFUSAL_MICROS = 1_000_000;
-  private static final long LONGEST_GAP_MICROS = 10_000_000;
 
   void check() {
     history.reads().forEach(this::check);
@@ -48,7 +46,7 @@ record Service(History history, Excuses excuses, Verdict verdict) {
     long gap = episode.longestGap(exchanges);
     verdict.expect(
         Promise.AVAILABLE,
-        gap <= LONGEST_GAP_MICROS,
+        gap <= Episode.LONGEST_GAP_MICROS,
         () -> episode.describe() + ": " + what + " for " + gap / 1000 + " ms");
   }
 
@@ -64,11 +62,7 @@ record Service(History history, Excuses excuses, Verdict verdict) {
     if (!change.isBulk()) {
       checkRefusal(attempt, evidence);
     }
-    checkServed(
-        Promise.WRITABLE,
-        attempt,
-        change instanceof Change.Restock ? history.allStores() : history.stores(),
-        evidence);
+    checkServed(Promise.WRITABLE, attempt, Needs.of(change, history), evidence);
   }
 
   private void check(Read read) {
@@ -86,8 +80,7 @@ record Service(History history, Excuses excuses, Verdict verdict) {
     if (past == null
         || !query.code().equals("VERSION_GONE")
         || !excuses.mayEndVersions(past.micros(), query.end())) {
-      checkServed(
-          Promise.AVAILABLE, query, Forks.storesNeeded(read.view(), history.allStores()), evidence);
+      checkServed(Promise.AVAILABLE, query, Needs.of(read.view(), history), evidence);
     }
   }
 
@@ -112,7 +105,7 @@ record Service(History history, Excuses excuses, Verdict verdict) {
               ? excuses.mayLeaveAGap(command.start(), command.end(), true)
                   || excuses.mayBeMistimed(backup)
               : excuses.isHit(command)
-                  || excuses.lacksAMajority(command, history.allStores())
+                  || excuses.lacksAMajority(command, new Needs(false, history.allStores()))
                   || excuses.wasRefusedLikeOthers(command);
       verdict.expect(
           Promise.BACKUP,
@@ -132,7 +125,10 @@ record Service(History history, Excuses excuses, Verdict verdict) {
     Supplier<String> evidence = evidence(request.verb() + " of token " + request.token(), exchange);
     checkRefusal(exchange, evidence);
     checkServed(
-        isQuery ? Promise.AVAILABLE : Promise.WRITABLE, exchange, history.stores(), evidence);
+        isQuery ? Promise.AVAILABLE : Promise.WRITABLE,
+        exchange,
+        new Needs(!isQuery, history.stores()),
+        evidence);
   }
 
   private void check(RuleRequest request) {
@@ -145,12 +141,12 @@ record Service(History history, Excuses excuses, Verdict verdict) {
     if (request.verb() != RuleRequest.Verb.FORBIDDEN_LOAD) {
       checkRefusal(exchange, evidence);
     }
-    checkServed(Promise.WRITABLE, exchange, history.stores(), evidence);
+    checkServed(Promise.WRITABLE, exchange, new Needs(true, history.stores()), evidence);
   }
 
   private void checkServed(
-      Promise promise, Exchange exchange, List<String> needed, Supplier<String> evidence) {
-    if (!excuses.isHit(exchange) && !excuses.lacksAMajority(exchange, needed)) {
+      Promise promise, Exchange exchange, Needs needs, Supplier<String> evidence) {
+    if (!excuses.isHit(exchange) && !excuses.lacksAMajority(exchange, needs)) {
       verdict.expect(
           promise, exchange.succeeded() || excuses.isRefusedForOverload(exchange), evidence);
     }

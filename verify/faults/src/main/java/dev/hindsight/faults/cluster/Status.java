@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The output of {@code cluster status --json}. */
 public record Status(List<URI> gateways, List<Node> nodes) {
@@ -22,7 +21,11 @@ public record Status(List<URI> gateways, List<Node> nodes) {
       List<Shard> follows,
       String address,
       String state,
-      String waitingFor) {}
+      String waitingFor) {
+    public boolean isReady() {
+      return state.equals("ready");
+    }
+  }
 
   public List<String> names(Predicate<Node> test) {
     return nodes.stream().filter(test).map(Node::name).toList();
@@ -65,10 +68,14 @@ public record Status(List<URI> gateways, List<Node> nodes) {
 
   /** Whether the ledger and the shards of one store keep a majority without these nodes. */
   public boolean canSpare(String store, Collection<String> failed) {
-    return Stream.concat(
-            Stream.of(withRole("ledger")),
-            shards().stream().filter(shard -> shard.store().equals(store)).map(this::voters))
-        .allMatch(group -> outlasts(group, failed));
+    return ledgerCanSpare(failed)
+        && shards().stream()
+            .filter(shard -> shard.store().equals(store))
+            .allMatch(shard -> outlasts(voters(shard), failed));
+  }
+
+  public boolean ledgerCanSpare(Collection<String> failed) {
+    return outlasts(withRole("ledger"), failed);
   }
 
   private static boolean outlasts(List<String> group, Collection<String> failed) {

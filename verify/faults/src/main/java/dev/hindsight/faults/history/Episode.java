@@ -1,7 +1,7 @@
 package dev.hindsight.faults.history;
 
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -9,9 +9,7 @@ import java.util.stream.Stream;
  * One or more faults, from the first injection until the cluster was whole again.
  *
  * @param healed when the last fault was lifted
- * @param outage whether the promises allow queries on a healthy gateway to fail
- * @param soundStores those that must be readable even so
- * @param gateways those that were themselves hit
+ * @param gateways those that were themselves hit, and when each had to serve again
  * @param problems what kept the cluster from recovering by itself
  */
 public record Episode(
@@ -19,17 +17,29 @@ public record Episode(
     long start,
     long healed,
     long recovered,
-    boolean outage,
-    Set<String> soundStores,
-    Set<Integer> gateways,
+    List<Outage> outages,
+    Map<Integer, Long> gateways,
     List<String> problems) {
   /** Among the faults, if there was to be a plan to mislead, and none was learned. */
   public static final String NOTHING_LEARNED = "no plan is learned";
+
+  /** How long a cluster may take to notice that a node has gone, or has come back. */
+  public static final long LONGEST_GAP_MICROS = 10_000_000;
 
   private static final Pattern HARMLESS_TO_REPLICAS =
       Pattern.compile(
           "(pause|long-pause|partition|one-way|split|delay|loss|clock|slow-disk|slow-leader|surge"
               + "|flood|reload|hang-up)( .*)?");
+
+  /** Whether the promises allow requests to a healthy gateway to fail. */
+  public boolean outage() {
+    return !outages.isEmpty();
+  }
+
+  /** Whether a gateway was itself hit at some time in a span. */
+  public boolean hits(int gateway, long from, long to) {
+    return to >= start && from <= gateways.getOrDefault(gateway, Long.MIN_VALUE);
+  }
 
   public boolean overlaps(Exchange exchange) {
     return overlaps(exchange.start(), exchange.end());

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -41,10 +42,17 @@ final class Injection {
   private final SplittableRandom random;
   private final Consumer<String> log;
   private final Set<String> victims = new TreeSet<>();
+
+  /** Those that still work, on a slow network or by a wrong clock. */
+  private final Set<String> slowed = new TreeSet<>();
+
   private final Set<String> lostData = new TreeSet<>();
   private final Set<String> restartedInTurn = new TreeSet<>();
   private final Deque<Cure> cures = new ArrayDeque<>();
-  private boolean outage;
+  private final Downtime downtime;
+
+  /** Whether the network is split so that no side has every majority. */
+  private boolean torn;
 
   Injection(
       Cluster cluster,
@@ -57,9 +65,21 @@ final class Injection {
     this.status = status;
     this.random = random;
     this.log = log;
+    downtime = new Downtime(status);
   }
 
-  void inject(Fault fault) throws IOException, InterruptedException {
+  void inject(Fault fault, long now) throws IOException, InterruptedException {
+    try {
+      inject(fault);
+    } finally {
+      downtime.hit(now, torn ? status.names() : victims, false);
+      if (!slowed.isEmpty()) {
+        downtime.hit(now, touched(), true);
+      }
+    }
+  }
+
+  private void inject(Fault fault) throws IOException, InterruptedException {
     switch (fault) {
       case KILL -> kill(fault, List.of(victim()));
       case GATEWAY -> kill(fault, List.of(any(status.withRole("gateway"))));
@@ -114,7 +134,8 @@ final class Injection {
         pause(hit(fault, victim()), Duration.ofSeconds(fault == Fault.PAUSE ? 2 : 90));
       }
       case PARTITION -> impose(Rule.block(touching(hit(fault, victim()))));
-      case DELAY -> impose(Rule.delay(touching(hit(fault, victim())), random.nextInt(20, 300)));
+      case DELAY ->
+          impose(Rule.delay(touching(slow(fault, victim(), "")), random.nextInt(20, 300)));
       case LOSS -> impose(Rule.lose(touching(hit(fault, victim())), 0.1, 0.005));
       case ONE_WAY -> {
         boolean mute = random.nextBoolean();
@@ -126,9 +147,9 @@ final class Injection {
       case CLOCK -> {
         String node = victim();
         long jump = any(CLOCK_JUMP_SECONDS) * (random.nextBoolean() ? 1 : -1);
-        hit(fault, List.of(node), " by " + jump + " s");
+        slow(fault, node, " by " + jump + " s");
         if (!cluster.canSetClock(node)) {
-          cluster.kill(List.of(node));
+          operator().kill(node);
           cluster.start(List.of(node));
         }
         cluster.setClock(node, jump);
@@ -242,24 +263,26 @@ final class Injection {
     }
   }
 
-  boolean outage() {
-    return !soundStores().equals(status.stores());
+  Downtime downtime() {
+    return downtime;
   }
 
-  Set<String> soundStores() {
-    return outage || victims.containsAll(status.withRole("gateway"))
-        ? Set.of()
-        : status.stores().stream()
-            .filter(store -> status.canSpare(store, victims))
-            .collect(Collectors.toSet());
+  private Set<String> touched() {
+    return Stream.concat(victims.stream(), slowed.stream()).collect(Collectors.toSet());
   }
 
-  Set<Integer> gatewaysHit() {
+  private boolean outage() {
+    return torn || !downtime.serves(touched());
+  }
+
+  /** With the time at which each must serve again. */
+  Map<Integer, Long> gatewaysHit() {
     List<String> gateways = status.withRole("gateway");
-    return Stream.concat(victims.stream(), restartedInTurn.stream())
-        .filter(gateways::contains)
-        .map(gateways::indexOf)
-        .collect(Collectors.toSet());
+    return gateways.stream()
+        .filter(node -> touched().contains(node) || restartedInTurn.contains(node))
+        .collect(
+            Collectors.toMap(
+                gateways::indexOf, node -> downtime.end(List.of(node), List::isEmpty)));
   }
 
   /** Beside another fault, copies may have other reasons to move. */
@@ -271,7 +294,7 @@ final class Injection {
         };
     List<String> gateways = status.withRole("gateway");
     int witness = (gateways.indexOf(node) + 1) % gateways.size();
-    if (victims.size() == 1 && !outage()) {
+    if (touched().size() == 1 && !outage()) {
       workload.copies().around(node, witness, pause);
     } else {
       pause.run();
@@ -304,7 +327,7 @@ final class Injection {
                 status.withRole("relay").stream().filter(side::contains).count()
                     < Nemesis.RELAYS_OF_A_NODE)
         .findFirst()
-        .ifPresentOrElse(victims::addAll, () -> outage = true);
+        .ifPresentOrElse(victims::addAll, () -> torn = true);
     log.accept(Fault.SPLIT.label() + " " + left + " from " + right);
     impose(
         Rule.block(
@@ -316,7 +339,7 @@ final class Injection {
   private void loseData(Fault fault) throws IOException, InterruptedException {
     Optional<String> choice =
         candidates()
-            .filter(node -> !victims.contains(node))
+            .filter(node -> !touched().contains(node))
             .filter(n -> status.canSpare(Stream.concat(lostData.stream(), Stream.of(n)).toList()))
             .findFirst();
     if (choice.isEmpty()) {
@@ -422,7 +445,7 @@ final class Injection {
 
   private String victim() {
     List<String> nodes = candidates().toList();
-    return nodes.stream().filter(n -> !victims.contains(n)).findFirst().orElse(nodes.getFirst());
+    return nodes.stream().filter(n -> !touched().contains(n)).findFirst().orElse(nodes.getFirst());
   }
 
   private String hit(Fault fault, String node) {
@@ -432,6 +455,16 @@ final class Injection {
 
   private void hit(Fault fault, List<String> nodes, String detail) {
     victims.addAll(nodes);
+    announce(fault, nodes, detail);
+  }
+
+  private String slow(Fault fault, String node, String detail) {
+    slowed.add(node);
+    announce(fault, List.of(node), detail);
+    return node;
+  }
+
+  private void announce(Fault fault, List<String> nodes, String detail) {
     log.accept(fault.label() + " " + String.join(",", nodes) + detail);
   }
 

@@ -111,7 +111,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
     Script main =
         injection -> {
           for (Fault fault : faults) {
-            injection.inject(fault);
+            injection.inject(fault, clock.micros());
             Thread.sleep(random.nextInt(1500));
           }
         };
@@ -143,8 +143,13 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
         healed = clock.micros();
         injection.heal();
       }
-      awaitReady(cluster);
+      await(
+          cluster,
+          _ -> true,
+          Status.Node::isReady,
+          now -> injection.downtime().seen(clock.micros(), now));
       awaitService();
+      injection.downtime().recovered(clock.micros());
       say("  recovered");
     } catch (IOException failure) {
       problems.add(String.valueOf(failure.getMessage()));
@@ -155,8 +160,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
         start,
         healed,
         clock.micros(),
-        injection.outage(),
-        injection.soundStores(),
+        injection.downtime().outages(),
         injection.gatewaysHit(),
         problems);
   }
@@ -169,15 +173,25 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
   }
 
   static void awaitReady(Cluster cluster) throws IOException, InterruptedException {
-    await(cluster, _ -> true, node -> node.state().equals("ready"));
+    await(cluster, _ -> true, Status.Node::isReady);
   }
 
   /** Waits until those that are chosen by name are as wanted. */
   static void await(Cluster cluster, Predicate<String> chosen, Predicate<Status.Node> wanted)
       throws IOException, InterruptedException {
+    await(cluster, chosen, wanted, _ -> {});
+  }
+
+  private static void await(
+      Cluster cluster,
+      Predicate<String> chosen,
+      Predicate<Status.Node> wanted,
+      Consumer<Status> watcher)
+      throws IOException, InterruptedException {
     long giveUp = System.nanoTime() + RECOVERY_LIMIT.toNanos();
     while (true) {
       Status all = cluster.status();
+      watcher.accept(all);
       Status status =
           new Status(
               all.gateways(),

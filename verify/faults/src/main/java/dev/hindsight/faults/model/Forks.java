@@ -1,7 +1,5 @@
 package dev.hindsight.faults.model;
 
-import dev.hindsight.faults.history.View;
-import dev.hindsight.faults.history.View.Shape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -54,12 +52,6 @@ public enum Forks {
   /** A fork whose hub is on that side. */
   public int key(Side heavy, SplittableRandom random) {
     return heavy.ordinal() * family + random.nextInt(family);
-  }
-
-  /** Any query but one about a fork needs every store. */
-  public static List<String> storesNeeded(View view, List<String> stores) {
-    boolean isFork = List.of(Shape.FORK, Shape.RARE_FORK, Shape.NARROW_FORK).contains(view.shape());
-    return isFork ? stores.stream().limit(Side.values().length).toList() : stores;
   }
 
   String pattern(long key) {

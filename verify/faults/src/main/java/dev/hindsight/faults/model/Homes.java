@@ -21,7 +21,7 @@ public record Homes(List<String> stores) {
     return 2 + (int) (entry % 2);
   }
 
-  String store(int place) {
+  public String store(int place) {
     return stores.get(place % stores.size());
   }
 

@@ -62,7 +62,8 @@ public final class Summary {
             .filter(read -> !read.view().equals(View.SCAN))
             .map(Read::exchange)
             .filter(
-                query -> episode.overlaps(query) && !episode.gateways().contains(query.gateway()))
+                query ->
+                    episode.overlaps(query) && !episode.gateways().containsKey(query.gateway()))
             .toList();
     return String.format(
         Locale.ROOT,

@@ -17,6 +17,7 @@ import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.Write;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,8 +30,7 @@ class FeatureVerdictTest extends MadeUpHistory {
 
   private void happen(int second, String fault) {
     long time = at(second);
-    episodes.add(
-        new Episode(List.of(fault), time, time, time, false, Set.of(), Set.of(), List.of()));
+    episodes.add(new Episode(List.of(fault), time, time, time, List.of(), Map.of(), List.of()));
   }
 
   private void readAt(long version, Exchange exchange) {

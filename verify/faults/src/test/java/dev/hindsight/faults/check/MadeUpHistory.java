@@ -12,6 +12,7 @@ import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
+import dev.hindsight.faults.history.Outage;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.RuleRequest;
 import dev.hindsight.faults.history.Setting;
@@ -24,6 +25,7 @@ import dev.hindsight.faults.model.Entries;
 import dev.hindsight.faults.model.Homes;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -92,6 +94,10 @@ abstract class MadeUpHistory {
     reads.add(new Read(view, Read.Mode.DEFAULT, exchange, "", "stores", answer));
   }
 
+  static List<Outage> totalOutage(int from, int to) {
+    return List.of(new Outage(at(from), at(to), Outage.Reach.EVERYTHING, Set.of(), false));
+  }
+
   void episode(int from, int to, boolean outage, String... problems) {
     episodes.add(
         new Episode(
@@ -99,9 +105,8 @@ abstract class MadeUpHistory {
             at(from),
             at(to),
             at(to),
-            outage,
-            Set.of(),
-            Set.of(),
+            outage ? totalOutage(from, problems.length == 0 ? to : 1000) : List.of(),
+            Map.of(),
             List.of(problems)));
   }
 

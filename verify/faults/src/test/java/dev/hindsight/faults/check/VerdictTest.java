@@ -12,6 +12,7 @@ import dev.hindsight.faults.history.Copies;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.Outage;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Route;
 import dev.hindsight.faults.history.RuleRequest;
@@ -51,9 +52,8 @@ class VerdictTest extends MadeUpHistory {
             at(8),
             at(9),
             at(9),
-            true,
-            Set.of(),
-            Set.of(),
+            totalOutage(8, 9),
+            Map.of(),
             List.of()));
     assertBroken();
     replays.set(0, new ChangeReplay(false, 1, at(10), 9, gone, List.of()));
@@ -245,9 +245,8 @@ class VerdictTest extends MadeUpHistory {
             at(1),
             at(5),
             at(5),
-            true,
-            Set.of("alpha", "beta"),
-            Set.of(),
+            List.of(new Outage(at(1), at(5), Outage.Reach.STORES, Set.of("gamma", "delta"), false)),
+            Map.of(),
             List.of()));
     read(View.SCAN, failed(2, 503, "STORE_UNREACHABLE", ""));
     assertBroken();
@@ -595,9 +594,8 @@ class VerdictTest extends MadeUpHistory {
             at(3),
             at(4),
             at(4),
-            true,
-            Set.of(),
-            Set.of(),
+            totalOutage(3, 4),
+            Map.of(),
             List.of()));
     View limited = new View(Shape.PARTS, 1, 1);
     token(Verb.MAKE, ok(1, 0));
@@ -618,7 +616,7 @@ class VerdictTest extends MadeUpHistory {
             List.of("cluster ledger-override", FORCED),
             List.of("cluster ledger-rebuild --without=ledger-1", "The ledger serves."),
             List.of("cluster ledger-waive a b", "not every store can be waived"))) {
-      episodes.add(new Episode(steps, at(3), at(4), at(4), true, Set.of(), Set.of(), List.of()));
+      episodes.add(new Episode(steps, at(3), at(4), at(4), totalOutage(3, 4), Map.of(), List.of()));
     }
     token(Verb.MAKE, ok(1, 0));
     token(Verb.QUERY, denied(6));
@@ -643,8 +641,7 @@ class VerdictTest extends MadeUpHistory {
   @Test
   void misleadingTestsNothingUnlessAPlanWasLearned() {
     episodes.add(
-        new Episode(
-            List.of(Episode.NOTHING_LEARNED), 0, 1, 1, false, Set.of(), Set.of(), List.of()));
+        new Episode(List.of(Episode.NOTHING_LEARNED), 0, 1, 1, List.of(), Map.of(), List.of()));
     assertBroken(Promise.EXERCISED);
   }
 
