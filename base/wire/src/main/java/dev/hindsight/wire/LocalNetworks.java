@@ -53,11 +53,7 @@ public final class LocalNetworks implements AutoCloseable {
 
   /** The same network, on which a request that the filter stops is never answered. */
   public static Network filtered(Network network, Filter filter) {
-    return new Network() {
-      @Override
-      public String self() {
-        return network.self();
-      }
+    return new ForwardingNetwork(network) {
 
       @Override
       public CompletableFuture<byte[]> call(
@@ -65,21 +61,6 @@ public final class LocalNetworks implements AutoCloseable {
         return filter.passes(node, service, request)
             ? network.call(node, service, request, timeoutMillis)
             : new CompletableFuture<>();
-      }
-
-      @Override
-      public int level() {
-        return network.level();
-      }
-
-      @Override
-      public void learnLevel(int logged) {
-        network.learnLevel(logged);
-      }
-
-      @Override
-      public void serve(Service service, Handler handler) {
-        network.serve(service, handler);
       }
     };
   }

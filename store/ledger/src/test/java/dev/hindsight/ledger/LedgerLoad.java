@@ -10,6 +10,7 @@ import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Credentials;
+import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -171,11 +172,7 @@ final class LedgerLoad {
     if (micros == 0) {
       return network;
     }
-    return new Network() {
-      @Override
-      public String self() {
-        return network.self();
-      }
+    return new ForwardingNetwork(network) {
 
       @Override
       public CompletableFuture<byte[]> call(
@@ -187,11 +184,6 @@ final class LedgerLoad {
       public CompletableFuture<byte[]> callApart(
           String node, Service service, byte[] request, long millis) {
         return later(() -> network.callApart(node, service, request, millis));
-      }
-
-      @Override
-      public void serve(Service service, Handler handler) {
-        network.serve(service, handler);
       }
 
       private CompletableFuture<byte[]> later(Supplier<CompletableFuture<byte[]>> call) {

@@ -18,6 +18,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -124,21 +125,7 @@ final class LocalCluster implements AutoCloseable {
   private Network connect(String node) {
     Network real = networks.start(node);
     real.learnLevel(ledger.latest().level());
-    return new Network() {
-      @Override
-      public String self() {
-        return node;
-      }
-
-      @Override
-      public int level() {
-        return real.level();
-      }
-
-      @Override
-      public void serve(Service service, Handler handler) {
-        real.serve(service, handler);
-      }
+    return new ForwardingNetwork(real) {
 
       @Override
       public CompletableFuture<byte[]> call(

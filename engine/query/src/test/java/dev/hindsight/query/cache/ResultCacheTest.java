@@ -38,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultCacheTest {
+  private static final String ONE_LOOK_UP = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
   private static final List<String> QUERIES =
       List.of(
           "SELECT * { %s :p0 ?a . ?a :p1 ?b }",
@@ -74,14 +75,18 @@ class ResultCacheTest {
     }
   }
 
+  private static ResultCache cacheWithOneResult(TestFederation stores) {
+    ResultCache cache = cache(stores);
+    insert(stores, "o");
+    ask(stores, cache, ONE_LOOK_UP);
+    ask(stores, cache, ONE_LOOK_UP);
+    return cache;
+  }
+
   @Test
   void noResultKeepsForgottenPredicatesInMemory(@TempDir Path folder) {
     try (TestFederation stores = new TestFederation(folder, 1)) {
-      ResultCache cache = cache(stores);
-      String text = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
-      insert(stores, "o");
-      ask(stores, cache, text);
-      ask(stores, cache, text);
+      ResultCache cache = cacheWithOneResult(stores);
       assertTrue(cache.bytes() > 0);
 
       stores.clear(0);
@@ -94,11 +99,7 @@ class ResultCacheTest {
   @Test
   void writesOfOtherPredicatesKeepAResultWhateverTheyAddToTheCatalog(@TempDir Path folder) {
     try (TestFederation stores = new TestFederation(folder, 1, 1)) {
-      ResultCache cache = cache(stores);
-      String text = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
-      insert(stores, "o");
-      ask(stores, cache, text);
-      ask(stores, cache, text);
+      ResultCache cache = cacheWithOneResult(stores);
       Quad other = TestFederation.quad(1, "t", "q", "v");
       List<Runnable> writes =
           List.of(
@@ -117,7 +118,7 @@ class ResultCacheTest {
 
       for (int done = 0; done < writes.size(); done++) {
         writes.get(done).run();
-        ask(stores, cache, text);
+        ask(stores, cache, ONE_LOOK_UP);
         assertEquals(done + 1, cache.hits());
       }
     }
@@ -171,14 +172,10 @@ class ResultCacheTest {
   @ExpectedToFail(withExceptions = AssertionError.class)
   void aLargeWriteOfOtherSubjectsKeepsAResultOfItsPredicate(@TempDir Path folder) {
     try (TestFederation stores = new TestFederation(folder, 1)) {
-      ResultCache cache = cache(stores);
-      String text = "SELECT * { <urn:x:s> <urn:x:p> ?o }";
-      insert(stores, "o");
-      ask(stores, cache, text);
-      ask(stores, cache, text);
+      ResultCache cache = cacheWithOneResult(stores);
 
       stores.insert(0, many(0, "p"));
-      ask(stores, cache, text);
+      ask(stores, cache, ONE_LOOK_UP);
 
       assertEquals(1, cache.hits());
     }

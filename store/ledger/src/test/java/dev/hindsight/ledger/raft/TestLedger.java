@@ -21,6 +21,7 @@ import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -143,11 +144,7 @@ public final class TestLedger implements AutoCloseable {
   }
 
   private Network filtered(Network network) {
-    return new Network() {
-      @Override
-      public String self() {
-        return network.self();
-      }
+    return new ForwardingNetwork(network) {
 
       @Override
       public CompletableFuture<byte[]> call(
@@ -157,21 +154,6 @@ public final class TestLedger implements AutoCloseable {
             ? network.call(to, service, request, timeoutMillis)
             : CompletableFuture.failedFuture(
                 new HindsightException(ErrorCode.NODE_UNREACHABLE, to));
-      }
-
-      @Override
-      public int level() {
-        return network.level();
-      }
-
-      @Override
-      public void learnLevel(int logged) {
-        network.learnLevel(logged);
-      }
-
-      @Override
-      public void serve(Service service, Handler handler) {
-        network.serve(service, handler);
       }
     };
   }

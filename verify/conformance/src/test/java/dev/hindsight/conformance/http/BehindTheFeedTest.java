@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.nio.file.Path;
@@ -21,17 +22,7 @@ final class BehindTheFeedTest {
 
   /** Versions come at once, and the feed only while it flows. */
   private Network withValve(Network network) {
-    return new Network() {
-      @Override
-      public String self() {
-        return network.self();
-      }
-
-      @Override
-      public CompletableFuture<byte[]> call(
-          String node, Service service, byte[] request, long millis) {
-        return network.call(node, service, request, millis);
-      }
+    return new ForwardingNetwork(network) {
 
       @Override
       public CompletableFuture<byte[]> callApart(
