@@ -63,3 +63,21 @@ And the cases that had lost their names, with 49d115d8:
 | `ReplicasTest` | As strict on busy replicas and on refusing. Looser: nothing asserted that congestion ends | `OverloadedStoreTest` does |
 | `LaggardsTest` | As strict for what is left | |
 | `LedgerFaultsTest` | As strict or stricter, but **slightly looser in these:** `damaged/` must go in the end, not by the time of readiness; an override of a working ledger does nothing instead of failing; two rows about rebuilds went; and a reader that has seen more than a ledger is no longer tried on real members | Unchanged |
+
+## Restored after further checks
+
+Two more testers found these looser than their earlier forms.
+
+| Test | What could pass | Now |
+|---|---|---|
+| `LoadScenesTest.aReplicaGetsBatches…` | After it had failed with 25 ms for 20, its first query got a disk that took no time | The disk's delays are back. Only those drawn during the first query are subtracted (16 of the 25 ms), and each query's number of applied commits is bounded |
+| The simulation's `Operator` | It refused discards by its own, wider copy of the command's rule | It reads the logs that were set aside as the command does, and asks the command's own `Branch.reusesVersionsOf` |
+| `RandomFaultsTest` | Every storm had a read lease, which `cluster up` has not | 60 further storms have none |
+| The simulation's `Clients` | Any earlier forced start excused a rival ledger | Only one between the two ledgers' histories does |
+| `ServiceAsOneCallTest.anEndpointThatMatchesTerms…` | Any `VALUES` counted as a look-up, and requests without the predicate's name were exempt | Each request with a triple pattern must begin with the exact look-up, with no filter in it, and all 450 keys must be looked up. A filter follows it by design |
+| `ConsoleUpdatesTest.textsThatWereKept…` | It had moved to a gateway that needs no token | It runs on both kinds |
+| `LedgerFaultsTest`'s successors | No reader that had seen more was tried on real members, and two rows about rebuilds had gone | `ColdStartsTest.readersThatHaveSeenMoreRefuseALedgerUntilItIsForced`, and those rows with a forced start |
+| `LedgerFaultsTest.damageToAnyFileIsRepaired` | The member's version was checked only after a wait for `damaged/` to go | It is checked at readiness. The deletion is still awaited: it is a chore that begins once the member serves |
+| `LoneWitnessTest` | Two assertions had been turned around | Both are back, and expected to fail: [what a waived store alone kept](waived-store-alone-kept-anothers-change.md) |
+
+An override of a working ledger still does nothing, since `ledger-rebuild` implies one and must succeed when it has nothing to do. `ReplicasTest` needed no change: `OverloadedStoreTest` asserts that congestion ends, and `BriefWorkTest.pausesDoNotKeepASurgesSheddingGoing` that it ends under a steady load too.

@@ -179,7 +179,11 @@ final class Branch implements KeptLog.Observer {
   }
 
   boolean includes(long version) {
-    return version <= catalog().version() && !catalog().history().skipped(version);
+    return includes(catalog(), version);
+  }
+
+  private static boolean includes(Catalog catalog, long version) {
+    return version <= catalog.version() && !catalog.history().skipped(version);
   }
 
   /** Whether a history is its present one, or an earlier one that began after a version. */
@@ -191,23 +195,27 @@ final class Branch implements KeptLog.Observer {
 
   /** The last version that it shares with another. */
   long partsFrom(Branch other) {
-    Map<Long, Long> theirs = other.endsOfEras();
-    return endsOfEras().entrySet().stream()
+    return partsFrom(other.catalog());
+  }
+
+  private long partsFrom(Catalog other) {
+    Map<Long, Long> theirs = endsOfEras(other);
+    return endsOfEras(catalog()).entrySet().stream()
         .mapToLong(era -> Math.min(era.getValue(), theirs.getOrDefault(era.getKey(), 0L)))
         .max()
         .orElse(0);
   }
 
   /** Whether both have given some version to different entries. */
-  boolean reusesVersionsOf(Branch other) {
+  boolean reusesVersionsOf(Catalog other) {
     long next = partsFrom(other) + 1;
-    return includes(next) && other.includes(next);
+    return includes(next) && includes(other, next);
   }
 
-  private Map<Long, Long> endsOfEras() {
+  private static Map<Long, Long> endsOfEras(Catalog catalog) {
     Map<Long, Long> ends = new HashMap<>();
-    long end = catalog().version();
-    for (History.Era era : catalog().history().eras().reversed()) {
+    long end = catalog.version();
+    for (History.Era era : catalog.history().eras().reversed()) {
       ends.put(era.number(), end);
       end = era.after();
     }

@@ -203,7 +203,7 @@ public final class Salvage {
             .allMatch(
                 each -> each.catalog().history().name() != present.catalog().history().name());
     // Nor can it if an old log's tail has taken the versions that a later era gave to others.
-    boolean distinct = lost.stream().noneMatch(present::reusesVersionsOf);
+    boolean distinct = lost.stream().noneMatch(each -> each.reusesVersionsOf(present.catalog()));
     return new Findings(
         quads,
         losses,

@@ -134,13 +134,15 @@ final class SimulatedDisk implements ShardDisk {
   @Override
   public CompletableFuture<Void> apply(Commit commit, List<String> peers) {
     onApply.accept(commit);
+    long began = host.nowMicros();
     Runnable apply =
         () -> {
+          node.onApplied.accept(host.nowMicros() - began);
           data.add(commit);
           unsynced.add(new LogEntry.Applied(commit));
         };
     return CompletableFuture.runAsync(
-        apply, node.random().nextInt(8) == 0 && !node.appliesAtOnce ? host::soon : Runnable::run);
+        apply, node.random().nextInt(8) == 0 ? host::soon : Runnable::run);
   }
 
   @Override

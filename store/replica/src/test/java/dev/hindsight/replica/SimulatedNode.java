@@ -15,6 +15,7 @@ import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.SimulatedClient;
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.keeper.Keeper;
+import dev.hindsight.ledger.keeper.KeptOutlines;
 import dev.hindsight.ledger.keeper.Notes;
 import dev.hindsight.ledger.keeper.Replicas;
 import dev.hindsight.replica.SimulatedDisk.Platter;
@@ -27,8 +28,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -107,8 +110,8 @@ public final class SimulatedNode implements Replicas {
     }
   }
 
-  /** Otherwise some commits wait for the disk. */
-  public boolean appliesAtOnce;
+  /** Hears of each commit that is applied, with the microseconds that it waited for the disk. */
+  public LongConsumer onApplied = _ -> {};
 
   private final World world;
   private final String name;
@@ -285,6 +288,20 @@ public final class SimulatedNode implements Replicas {
         && (flushed == commit
             || (flushed < commit
                 && platter.links().stream().anyMatch(link -> link.version() == commit)));
+  }
+
+  /** What a salvage finds in the logs that it has set aside for a store. */
+  public boolean lostVersionsThatAreReused(String store, Catalog present) {
+    // A generator of its own leaves the simulation's draws alone.
+    Path copy = disk.afterPowerCut(new Random(0)).keeperFolder();
+    return notes().fences().stream()
+        .filter(fence -> fence.store().equals(store))
+        .anyMatch(
+            fence -> {
+              Branch lost = new Branch(store);
+              KeptOutlines.readBehind(fence, copy, lost::add);
+              return lost.finish() && lost.reusesVersionsOf(present);
+            });
   }
 
   private void stop(int shard) {

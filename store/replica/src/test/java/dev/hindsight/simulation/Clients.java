@@ -177,10 +177,18 @@ final class Clients {
               // A known issue of P1, which ReplacedMemberScenesTest shows: one of two whole ledgers
               // answers without what the other has done since it was forced to start.
               before.stream()
-                  .filter(each -> each.era <= era || !rivals.contains(era) || !costs.wasForced())
+                  .filter(
+                      each ->
+                          each.era <= era
+                              || !rivals.contains(era)
+                              || !wasForcedSince(catalog, each.era))
                   .forEach(each -> each.check.accept(catalog));
               return catalog;
             });
+  }
+
+  private boolean wasForcedSince(Catalog earlier, long era) {
+    return chronicle.branches.get(era).outline().ancestry().name() != earlier.history().name();
   }
 
   private void tell(Consumer<Catalog> check) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -86,12 +87,14 @@ class LoadScenesTest extends Scene {
 
     for (int query = 0; query < 20; query++) {
       load("D", 30);
-      // The first finds up to a batch of commits to apply, whose time on disk is no wait for a
-      // batch.
-      cluster.node("l").appliesAtOnce = query == 0;
+      LongSummaryStatistics applies = new LongSummaryStatistics();
+      cluster.node("l").onApplied = applies;
       long began = simulator.nowMillis();
       assertTrue(answers(GATEWAY, 3, "l"));
-      assertTrue(simulator.nowMillis() - began < 20);
+      // The first finds up to a batch of commits to apply, and the disk draws its times at random.
+      long diskMillis = query == 0 ? applies.getSum() / 1000 : 0;
+      assertTrue(simulator.nowMillis() - began - diskMillis < 20);
+      assertTrue(applies.getCount() <= (query == 0 ? 150 : 30), applies::toString);
     }
     load("D", 300);
     deliveries.clear();

@@ -161,25 +161,13 @@ final class Operator {
       salvage(
           store,
           !discard
-              || hasGivenLostVersionsAgain(store, branch)
+              || cluster.nodes.values().stream()
+                  .anyMatch(
+                      node ->
+                          node.host().isUp()
+                              && node.lostVersionsThatAreReused(store.name(), catalog))
               || !catalog.layout().shardsOf(store.id()).stream().allMatch(canGoOn));
     }
-  }
-
-  /** The command then refuses to discard, since a folder cannot tell which write it has. */
-  private boolean hasGivenLostVersionsAgain(Store store, Branch present) {
-    return cluster.nodes.values().stream()
-        .flatMap(node -> node.notes().fences().stream())
-        .filter(fence -> fence.store().equals(store.name()))
-        .flatMap(fence -> chronicle.branches.get(fence.lost().era()).executions.stream())
-        .filter(
-            lost ->
-                lost.stores().containsKey(store.name())
-                    && !present.outline().lineage().contains(lost.position()))
-        .anyMatch(
-            lost ->
-                lost.version() <= present.catalog().version()
-                    && !present.catalog().history().skipped(lost.version()));
   }
 
   List<Store> fenced() {

@@ -12,6 +12,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** {@code -Dseeds=N} runs more {@link Storm}s, and {@code -Dseed=N} others. */
 class RandomFaultsTest {
@@ -66,8 +68,8 @@ class RandomFaultsTest {
     }
   }
 
-  private static Outcome run(long seed, boolean busy) {
-    Storm storm = new Storm(seed, busy);
+  private static Outcome run(long seed, Storm.Kind kind) {
+    Storm storm = new Storm(seed, kind);
     List<String> broken = storm.run();
     String story =
         broken.isEmpty()
@@ -77,7 +79,7 @@ class RandomFaultsTest {
   }
 
   /** Runs storms side by side, and gives how often each kind of thing happened. */
-  private static Map<String, Integer> weather(long first, int seeds, boolean busy)
+  private static Map<String, Integer> weather(long first, int seeds, Storm.Kind kind)
       throws IOException {
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     for (long from = first; from < first + seeds; from += SEEDS_PER_RECORDING) {
@@ -85,7 +87,7 @@ class RandomFaultsTest {
       try (NoSurprises watch = new NoSurprises("the seeds from " + from);
           ExecutorService threads = Executors.newFixedThreadPool(THREADS, watch::newThread)) {
         LongStream.range(from, end)
-            .mapToObj(seed -> CompletableFuture.supplyAsync(() -> run(seed, busy), threads))
+            .mapToObj(seed -> CompletableFuture.supplyAsync(() -> run(seed, kind), threads))
             .toList()
             .forEach(storm -> storm.join().check(counts));
       }
@@ -97,7 +99,7 @@ class RandomFaultsTest {
   void noOrderOfFaultsBreaksAPromise() throws IOException {
     long first = Long.getLong("seed", 0);
     int seeds = Integer.getInteger("seeds", USUAL_SEEDS);
-    Map<String, Integer> counts = weather(first, seeds, false);
+    Map<String, Integer> counts = weather(first, seeds, Storm.Kind.USUAL);
     for (String event : EVENTS) {
       assertTrue(
           counts.getOrDefault(event, 0) >= (int) (seeds * RATES.getOrDefault(event, 1.0 / 30)),
@@ -108,9 +110,10 @@ class RandomFaultsTest {
         counts::toString);
   }
 
-  @Test
-  void norDoesAnyUnderLoad() throws IOException {
-    weather(Long.getLong("seed", 0), Integer.getInteger("seeds", USUAL_SEEDS) / 9, true);
+  @ParameterizedTest
+  @EnumSource(names = {"BUSY", "NO_LEASE"})
+  void norDoesAnyUnderLoadOrWithoutALease(Storm.Kind kind) throws IOException {
+    weather(Long.getLong("seed", 0), Integer.getInteger("seeds", USUAL_SEEDS) / 9, kind);
   }
 
   @Test

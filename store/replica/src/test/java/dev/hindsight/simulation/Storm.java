@@ -43,6 +43,14 @@ final class Storm {
           "a a,d b c c",
           "abc,d e");
 
+  enum Kind {
+    USUAL,
+    /** Writes come in bursts, so that the leader mostly takes itself to be loaded. */
+    BUSY,
+    /** As on one machine, where a second ledger cannot start beside the first. */
+    NO_LEASE
+  }
+
   final SimulatedCluster cluster;
   private final boolean busy;
   private final Simulator simulator;
@@ -52,17 +60,14 @@ final class Storm {
   private final List<Runnable> faults = new ArrayList<>();
 
   Storm(long seed) {
-    this(seed, false);
+    this(seed, Kind.USUAL);
   }
 
-  /**
-   * @param busy whether writes come in bursts, so that the leader mostly takes itself to be loaded
-   */
-  Storm(long seed, boolean busy) {
-    this.busy = busy;
+  Storm(long seed, Kind kind) {
+    busy = kind == Kind.BUSY;
     simulator = new Simulator(seed);
     random = simulator.random;
-    simulator.leaseMillis = LEASE_MILLIS;
+    simulator.leaseMillis = kind == Kind.NO_LEASE ? 0 : LEASE_MILLIS;
     String stores = simulator.pick(LAYOUTS);
     Plan plan =
         new Plan(Plan.of(stores).layout(), oneIn(6) ? 5 : 3, random.nextBoolean(), oneIn(3));
@@ -90,7 +95,7 @@ final class Storm {
     if (oneIn(4)) {
       faults.addAll(Collections.nCopies(faults.size() / 3, this::fork));
     }
-    if (oneIn(6)) {
+    if (oneIn(6) && kind != Kind.NO_LEASE) {
       faults.add(losses::replaceMembers);
     } else if (seed % 3 == 0) {
       faults.add(losses::replaceMember);

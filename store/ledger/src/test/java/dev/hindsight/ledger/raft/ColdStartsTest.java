@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,12 +81,8 @@ class ColdStartsTest {
     long known = ledger.read().layout().epoch();
     var layout = ledger.client.layout(known, Limits.MAX_WAIT_MILLIS);
     ledger.write(1);
-    ledger.stopKeeper(Writes.REPLICAS.getFirst());
 
-    assertTrue(
-        ledger.admin.force(
-            new StartOrder(
-                List.of(), Writes.REPLICAS.subList(0, 1), StartOrder.ANY_HISTORY, List.of())));
+    forceAStart();
 
     assertTrue(Fiber.await(layout).epoch() > known);
   }
@@ -143,9 +140,16 @@ class ColdStartsTest {
 
   /** The four use Raft terms and indexes that the fifth has used. */
   @ParameterizedTest
-  @CsvSource({"true, 3", "true, 30", "false, 3", "false, 30"})
-  void aFifthMemberDoesNotMixItsLogWithOneThatFourBeganWithoutIt(boolean wiped, int forgotten)
-      throws IOException {
+  @CsvSource({
+    "true, 3, false",
+    "true, 30, false",
+    "false, 3, false",
+    "false, 30, false",
+    "true, 3, true",
+    "false, 30, true"
+  })
+  void aFifthMemberDoesNotMixItsLogWithOneThatFourBeganWithoutIt(
+      boolean wiped, int forgotten, boolean forced) throws IOException {
     ledger = new TestLedger(root, 5);
     List<String> four = ledger.names.subList(0, 4);
     ledger.names.forEach(ledger::stop);
@@ -166,9 +170,86 @@ class ColdStartsTest {
     four.forEach(ledger::start);
     ledger.awaitReady();
     ledger.write(10);
+    if (forced) {
+      ledger.networks.isolate("l4");
+    }
     ledger.start("l4");
+    if (forced) {
+      ledger.networks.heal();
+      forceAStart();
+      ledger.write(1);
+    }
 
-    assertAllHave(forgotten + 10);
+    // A forced start resets the settings.
+    assertAllHave(forced ? 1 : forgotten + 10);
+  }
+
+  private void forceAStart() {
+    ledger.stopKeeper(Writes.REPLICAS.getFirst());
+    assertTrue(
+        ledger.admin.force(
+            new StartOrder(
+                List.of(), Writes.REPLICAS.subList(0, 1), StartOrder.ANY_HISTORY, List.of())));
+  }
+
+  /** The keepers go back with the members, so that only the readers know better. */
+  @ParameterizedTest
+  @CsvSource({"1, false, 5", "3, true, 0"})
+  void readersThatHaveSeenMoreRefuseALedgerUntilItIsForced(int members, boolean wiped, int writes)
+      throws IOException {
+    ledger = new TestLedger(root, members);
+    List<String> disks = Stream.concat(ledger.names.stream(), Writes.REPLICAS.stream()).toList();
+    stopMembersAndKeepers();
+    for (String name : disks) {
+      ledger.copy(name, name + "-old");
+    }
+    startAllAndARelay();
+    List<LedgerClient> readers =
+        List.of(
+            RemoteLedger.connect(ledger.networks.start("direct"), ledger.names),
+            RemoteLedger.connect(ledger.networks.start("g"), ledger.names, List.of("relay")));
+    for (int lost = 0; lost < 3; lost++) {
+      Fiber.await(readers.getFirst().amend(new Change.Setting("lost " + lost, "set")));
+    }
+    long seen = ledger.read().version();
+    readers.forEach(reader -> assertEquals(seen, Fiber.await(reader.snapshot()).version()));
+    stopMembersAndKeepers();
+    for (String name : disks) {
+      if (wiped) {
+        ledger.wipe(name);
+      } else {
+        ledger.copy(name + "-old", name);
+      }
+    }
+    startAllAndARelay();
+    LedgerClient fresh = RemoteLedger.connect(ledger.networks.start("fresh"), ledger.names);
+    for (int write = 0; write < writes; write++) {
+      Fiber.await(fresh.amend(new Change.Setting("new " + write, "set")));
+    }
+
+    for (LedgerClient reader : readers) {
+      assertEquals(
+          ErrorCode.LEDGER_UNREACHABLE,
+          assertThrows(HindsightException.class, () -> Fiber.await(reader.snapshot())).code());
+    }
+    forceAStart();
+    for (LedgerClient reader : readers) {
+      Catalog now = Fiber.await(reader.snapshot());
+      assertTrue(now.version() > seen);
+      assertEquals(ledger.read().settings(), now.settings());
+    }
+  }
+
+  private void stopMembersAndKeepers() {
+    ledger.names.forEach(ledger::stop);
+    Writes.REPLICAS.forEach(ledger::stopKeeper);
+  }
+
+  private void startAllAndARelay() {
+    Writes.REPLICAS.forEach(ledger::startKeeper);
+    ledger.names.forEach(ledger::start);
+    ledger.awaitReady();
+    Relay.start(ledger.networks.start("relay"), ledger.names, 1);
   }
 
   @Test

@@ -161,8 +161,9 @@ class LedgerFaultsTest {
         ledger.start(victim);
         ledger.awaitReady();
 
-        TestLedger.await(() -> Files.notExists(ledger.folder(victim).resolve("damaged")));
         assertEquals(written, ledger.admin.statuses().get(ledger.names.indexOf(victim)).version());
+        // A member does not wait for this deletion before it serves.
+        TestLedger.await(() -> Files.notExists(ledger.folder(victim).resolve("damaged")));
       }
     }
   }

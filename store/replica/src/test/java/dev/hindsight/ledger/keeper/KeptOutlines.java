@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /** Reads a copy of a keeper's folder. */
 public final class KeptOutlines {
@@ -27,7 +28,20 @@ public final class KeptOutlines {
   }
 
   public static Optional<Outline> behind(Fence fence, Path folder) {
-    return of(folder.resolve("aside").resolve(Long.toString(fence.log())));
+    return of(logBehind(fence, folder));
+  }
+
+  /** Passes on the records of that log, as a salvage reads them. */
+  public static void readBehind(Fence fence, Path folder, Consumer<byte[]> reader) {
+    try {
+      AsideLogs.read(logBehind(fence, folder), reader);
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static Path logBehind(Fence fence, Path folder) {
+    return folder.resolve("aside").resolve(Long.toString(fence.log()));
   }
 
   private static Optional<Outline> of(Path path) {

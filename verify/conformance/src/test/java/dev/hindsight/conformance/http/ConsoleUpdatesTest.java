@@ -254,10 +254,14 @@ class ConsoleUpdatesTest extends InBrowser {
     assertEquals("ASK {} # secret", written());
   }
 
-  @Test
-  void textsThatWereKeptWithNoAuthorGoOnlyToTheTabThatHadThem() {
-    Client root = cluster.gateway();
-    String gil = tokenOf(root, "gil", "read");
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void textsThatWereKeptWithNoAuthorGoOnlyToTheTabThatHadThem(boolean requiresTokens) {
+    Client root =
+        requiresTokens
+            ? cluster.gateway("root-token", List.of(), List.of()).token("root-token")
+            : cluster.gateway();
+    String gil = tokenOf(root, "gil-" + requiresTokens, "read");
     browser.open(root.url());
     browser.script(
         """

@@ -10,12 +10,15 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URLDecoder;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.jena.graph.Graph;
@@ -28,6 +31,7 @@ import org.apache.jena.rdf.model.Model;
 import org.apache.jena.rdf.model.ModelFactory;
 import org.apache.jena.riot.Lang;
 import org.apache.jena.riot.RDFParser;
+import org.apache.jena.sparql.algebra.Algebra;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -355,9 +359,24 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         };
     String query = "SELECT ?s { VALUES ?o { " + each(450, key) + " } SERVICE <E> { ?s :dose ?o } }";
     assertEquals(450, rows(query).size());
-    assertTrue(
-        asked.stream().allMatch(text -> text.contains("VALUES ( ?o") || !text.contains("dose")),
-        asked::toString);
+    // A request either has no triple pattern, or begins by looking up every key, with no filter.
+    String lookUp =
+        "(?:SELECT \\(COUNT[^{]*\\{ )?"
+            + Pattern.quote("SELECT * WHERE { { SELECT DISTINCT ?s WHERE { VALUES ( ?o ) {")
+            + "([^}]*)"
+            + Pattern.quote("} { ?s <urn:dose> ?o } } }")
+            + ".*";
+    Set<String> lookedUp = new HashSet<>();
+    for (String text : asked) {
+      if (Algebra.compile(QueryFactory.create(text))
+          .toString()
+          .matches("(?s).*\\((bgp|path)\\b.*")) {
+        Matcher form = Pattern.compile(lookUp, Pattern.DOTALL).matcher(text);
+        assertTrue(form.matches(), text);
+        form.group(1).lines().filter(row -> row.contains("XMLSchema")).forEach(lookedUp::add);
+      }
+    }
+    assertEquals(450, lookedUp.size());
   }
 
   @Test
