@@ -1,26 +1,43 @@
-# A cold or starved cluster refuses some requests late
+# A cold or starved cluster refused some requests late
 
-Status: open
+Status: fixed. [Work that nobody could foresee](unforeseen-work-is-refused-late.md) is open.
 
-- **Found by** the fault checker's seed 3, and `bench dashboards` on a new cluster.
-- **How it shows.** Five nodes and the checker on four cores gave about 30 of 9,000 refusals after over a second, and one or two timeouts. Three new nodes on three cores were offered 4,700 queries a second for 50 s, beside a bulk load, and could answer about a twentieth. No answer was wrong. One run each, unless a range is given:
+- **Found by** the fault checker: `faults --seed 3 --duration 110s --nodes 5 --gateways 5 --faults kill,pause` on four cores.
+- **How it showed.** 41 of 10,748 refusals took over a second, most of them 9 s.
 
-  | The driver gives up after 5 s | Queries with no answer, of 235,000 | Panels answered | Edits with no answer, of 10,500 |
-  |---|---:|---:|---:|
-  | Before [late refusals](../late-refusals.md) | 2,538 | 11,776 | 72 |
-  | With them, in four runs of slightly different code | 1,490 to 2,954 | 5,977 to 12,666 | 325 to 554 |
-  | With them, and `--max-timeout 5s` | 11 | 11,003 | 5 |
+## Causes
 
-  The driver sends no `timeout`, so in the first two rows gateways believe that they have 300 s. Why the second row has more unanswered edits, and mostly fewer panels, was not traced. Other changes lie between the rows, and the machine was shared.
-- **Cause.** Most of those queries came in the first half second, when no request had ended and a queue seemed to cost nothing. In seed 3, slow queries are weighed only after their snapshot, by when they are too old for a quick refusal.
-- **What was tried,** with no gain, and taken out:
-  - refusing slow queries by what the client's latest ones had lost in all their waits;
-  - bounding a new process's queue by number, for requests that were read late. The flood was read in time;
-  - a limit of one second on any queue while a gate sheds.
-- **Not tried.** A guessed cost for a new process's requests would also refuse bursts that it can serve. Weighing before the snapshot would hide refused queries from views, which then get no fill under overload.
-- **Tests,** expected to fail. `HeavyBurstTest.aFloodOfUnknownCostIsNotLetInWithoutBound` and `CallTest.aHeavyQueryIsJudgedWhileYoungThoughItsSnapshotIsSlow`
-- **More tests,** expected to fail, ask for a refusal on arrival where today it comes later:
-  - `WriteGateTest.rivalsOnFourColdGatewaysAreNoMoreThanCanWinInTime`
-  - `LongWorkTest.newQueriesThatWereLetInAreCarriedThrough`
-  - `LongWorkTest.queriesThatAreSlowedOnlyLaterAreCarriedThrough`
-  - `BriefWorkTest.aNewProcessBoundsByNumberTheRequestsThatItReadsLate`
+A trace of each slow request showed that a loop had an eighth of a core, and that the late queries needed only 20 to 200 ms of CPU.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Each queue allowed an eighth of the timeout, and a query passes dozens. New requests overtook it in each. | `Lateness` rations a client that has late requests. | `HeavyBurstTest.aStarvedLoopTakesNoMore...`, `LatenessTest` |
+| Before any request had ended, a queue seemed to cost nothing. | A new loop guesses, by its share of a core. | `HeavyBurstTest.aFloodOfUnknownCost...`, `norAreThoseOfItThatAreReadLate` |
+| A slow query was weighed after its snapshot, when it was too old. | While slow work waits, the last known catalog is used. Views hear of the query then too. | `CallTest.aHeavyQueryIsJudgedWhileYoung...` |
+| A request queued for its loop *before* it was judged, for up to 3 s: as its body came, and as its parameters were read. | It does neither. | `JudgedOnArrivalTest` |
+| After 0.4 s a query asked every replica, though all were only busy. | Only silence lifts the budget for hedges. | `BusyReplicaTest` |
+| A replica ended a page after 5 ms, time in its queue included. So each slice cost a round trip. | A page with little work stays for an eighth of the run's age. | `BusyReplicaTest` |
+| A query waited seconds at a holder only to hear that it had no copy yet. | It hears that at once. | The seed only |
+| A write's refusal first asked whether its store was down, and then queued. | It does not queue, and a write that has grown old meanwhile goes on. | The seed only |
+
+## Steps
+
+The seed up to its first recovery, one run each. Each row adds to the last.
+
+| | Late refusals | Requests over 3 s | Queries answered |
+|---|---:|---:|---:|
+| Before | 55 | 1,787 | 54% |
+| Refusing for 0.5 s after a late request's step; hedges; bodies; writes | 10 | 395 | 48% |
+| Refusing only while late ones are in hand | 14 | 344 | 50% |
+| A ration afterwards | 2 | 233 | 41% |
+| Weighing early; pages; holders; parameters | 1 | 225 | 46% |
+| A harsher guess for a loop's first 32 fibers | 4 | 233 | 36% |
+| For its first 512 (the whole seed) | 0 | 188 | |
+
+Wrong guesses: that it is enough to refuse until the late ones have ended, when a second's arrivals then made the next batch; that 32 fibers make a loop warm; and that compilers should give way, which gave 18 late refusals and an election.
+
+## Costs
+
+- A starved cluster refuses more. The whole seed answered 32,159 queries, against 37,149.
+- A new gateway refuses a burst beyond about 330 requests for each loop, or fewer with a short timeout.
+- A gateway that is short of CPU refuses a client's light queries while its modest ones are late.

@@ -100,6 +100,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return !greeted && silentTicks > 1;
   }
 
+  /** Whether one has gone by with no answer to a ping. */
+  boolean isSilent() {
+    return silentTicks > PING_AFTER_TICKS;
+  }
+
   boolean isFull() {
     return (outbox == null || channel == null)
         ? earlyBytes > MAX_EARLY_BYTES

@@ -1,6 +1,7 @@
 package dev.hindsight.wire;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
@@ -94,6 +95,11 @@ public final class Fiber extends Continuation {
 
   private long modestNanos;
 
+  /** After this it is late, if it has stood in the queue for long. */
+  private long lateNanos;
+
+  private @Nullable Lateness lateIn;
+
   private boolean isLong;
   private boolean isHastened;
   private boolean isPrompt;
@@ -151,7 +157,8 @@ public final class Fiber extends Continuation {
             caller.loop,
             () -> {
               join(share);
-              requireNonNull(current()).dueAt(caller.dueNanos, caller.modestNanos);
+              requireNonNull(current())
+                  .dueAt(caller.lateNanos, caller.dueNanos, caller.modestNanos);
               try {
                 return work.get();
               } finally {
@@ -176,19 +183,44 @@ public final class Fiber extends Continuation {
   }
 
   /**
-   * Says how much time the calling fiber has. After a quarter of that it is overdue, and goes
-   * before other slow work, for as long as it is modest: until it has computed for a sixteenth of
-   * that time or half a second. So an endless fiber takes little more from the light ones.
+   * Says how much time the calling fiber has. It is modest until it has computed for a sixteenth of
+   * that or half a second, so an endless fiber takes little from the light ones. A modest one that
+   * has stood in the queue for long is late after a sixteenth of its time: see {@link Lateness}.
+   * After a quarter it is overdue, and goes before other slow work.
    */
   public static void endWithin(long nanos) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      fiber.dueAt(System.nanoTime() + nanos / 4, Math.min(LONG_NANOS, nanos / 16));
+      long now = System.nanoTime();
+      fiber.dueAt(now + nanos / 16, now + nanos / 4, Math.min(LONG_NANOS, nanos / 16));
     }
   }
 
-  private void dueAt(long nanos, long mostWorkNanos) {
-    dueNanos = nanos;
+  private void dueAt(long late, long overdue, long mostWorkNanos) {
+    lateNanos = late;
+    dueNanos = overdue;
     modestNanos = mostWorkNanos;
+  }
+
+  boolean hasDeadline() {
+    return modestNanos > 0;
+  }
+
+  /** Keeps its share's count of late fibers. */
+  private void countIfLate(long now) {
+    boolean late =
+        queuedNanos > LoopBacklog.TELLING_WAIT_NANOS
+            && hasDeadline()
+            && now - lateNanos > 0
+            && !isDone()
+            && usedNanos + elsewhereNanos < modestNanos;
+    if (late) {
+      boolean wasLate = lateIn != null;
+      lateIn = requireNonNullElse(lateIn, share.lateness);
+      lateIn.stepped(wasLate, now);
+    } else if (lateIn != null) {
+      lateIn.caughtUp();
+      lateIn = null;
+    }
   }
 
   boolean isOverdue(long now) {
@@ -257,16 +289,15 @@ public final class Fiber extends Continuation {
   }
 
   /** Runs code that waits and does little else, so that it wakes ahead of the ready fibers. */
-  public static void promptly(Runnable wait) {
-    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      fiber.isPrompt = true;
-      try {
-        wait.run();
-      } finally {
-        fiber.isPrompt = false;
-      }
-    } else {
-      wait.run();
+  public static <T> T promptly(Supplier<T> wait) {
+    if (!(getCurrentContinuation(SCOPE) instanceof Fiber fiber)) {
+      return wait.get();
+    }
+    fiber.isPrompt = true;
+    try {
+      return wait.get();
+    } finally {
+      fiber.isPrompt = false;
     }
   }
 
@@ -479,7 +510,10 @@ public final class Fiber extends Continuation {
 
   private void step(RunQueue queue, int line, long fromNanos) {
     int level = level();
-    long coreBefore = usedNanos > METERED_NANOS ? THREADS.getCurrentThreadCpuTime() : -1;
+    long coreBefore =
+        usedNanos > METERED_NANOS || queue.light().isCold()
+            ? THREADS.getCurrentThreadCpuTime()
+            : -1;
     leaveBacklog();
     wokenNanos = fromNanos;
     run();
@@ -495,17 +529,19 @@ public final class Fiber extends Continuation {
             : Math.clamp(THREADS.getCurrentThreadCpuTime() - coreBefore, 0, now - fromNanos);
     share.account.charge(nanos, now);
     // One pause of the process must not sink a light fiber to the bottom.
-    usedNanos += coreBefore < 0 ? Math.min(nanos, METERED_NANOS) : nanos;
+    usedNanos += usedNanos > METERED_NANOS ? nanos : Math.min(nanos, METERED_NANOS);
     heldNanos += level == RunQueue.LONG ? 0 : now - fromNanos;
     heldWhileLightNanos += level < RunQueue.SLOW ? now - fromNanos : 0;
     if (coreBefore >= 0) {
       queue.metered(nanos, now - fromNanos);
     }
     queue.ran(line, level, isBorrowed, fromNanos, now);
+    countIfLate(now);
     if (isDone()) {
-      share.light.learn(heldWhileLightNanos, usedNanos);
+      share.lateness.ended(queuedNanos, now);
+      queue.light().learn(this, heldWhileLightNanos);
       if (earnedLevel() >= RunQueue.SLOW) {
-        share.slow.learn(heldNanos, usedNanos);
+        queue.slow().learn(this, heldNanos);
       }
     } else if (isGivingWay) {
       queue.add(this);

@@ -2,6 +2,7 @@ package dev.hindsight.wire;
 
 import java.util.LinkedHashSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,14 @@ public final class LoopBacklog {
 
   /** Fibers that are away for longer than this are held up, and no longer just on their way. */
   private static final long LONGEST_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  /** Until so many fibers have ended on a loop, its code is cold and their costs are unknown. */
+  private static final int COLD_FIBERS = 512;
+
+  /** What a fiber is then taken to cost, on a core of its own. */
+  private static final long COLD_NANOS = TimeUnit.MILLISECONDS.toNanos(6);
+
+  private static final double LEAST_CORE_SHARE = 0.15;
 
   /** One share's part of a backlog. */
   static final class Part {
@@ -54,9 +63,11 @@ public final class LoopBacklog {
   }
 
   private final boolean slow;
+  private final DoubleSupplier coreShare;
   private int pending;
   private long pendingNanos;
   private int pendingShares;
+  private long ended;
 
   /** Those of them that are not ready yet: how many, their work, and the sum of when they left. */
   private int away;
@@ -64,12 +75,17 @@ public final class LoopBacklog {
   private long awayNanos;
   private long leftAtNanos;
 
-  LoopBacklog(boolean slow) {
+  LoopBacklog(boolean slow, DoubleSupplier coreShare) {
+    this.coreShare = coreShare;
     this.slow = slow;
   }
 
   private Part partOf(Share share) {
     return slow ? share.slow : share.light;
+  }
+
+  boolean isCold() {
+    return ended < COLD_FIBERS;
   }
 
   public int count() {
@@ -94,14 +110,23 @@ public final class LoopBacklog {
   /** For how long that one would wait. */
   public long waitNanos(Share share, long now) {
     long ownNanos = partOf(share).pendingNanos;
-    long fair = Math.min(nanos(now), ownNanos * pendingShares);
+    long fair = Math.max(Math.min(nanos(now), ownNanos * pendingShares), coldWaitNanos(share));
     long limited = (long) ((double) ownNanos / share.account.cores());
     return Math.max(
         Math.max(fair, limited + share.account.debtNanos(now)), waitByEldest(share, now));
   }
 
+  /** A lack of cores counts twice, since it also keeps the compilers from warming the code. */
+  private long coldWaitNanos(Share share) {
+    if (!isCold()) {
+      return 0;
+    }
+    double ofCore = Math.max(LEAST_CORE_SHARE, coreShare.getAsDouble());
+    return (long) ((double) (aheadOf(share) * COLD_NANOS) / (ofCore * ofCore));
+  }
+
   /**
-   * The same by what the share's eldest fibers have met. Costs are learnt only as fibers end, and
+   * That wait by what the share's eldest fibers have met. Costs are learnt only as fibers end, and
    * leave out all else that the loop does, so a new or starved process is far slower than they say.
    */
   public long waitByEldest(Share share, long now) {
@@ -140,6 +165,12 @@ public final class LoopBacklog {
     fiber.backlog = this;
     fiber.expectedNanos = Math.max(partOf(fiber.share).usualNanos - used, used);
     tally(fiber, 1);
+  }
+
+  /** Hears that a fiber has ended, and for how long it held the loop while it counted here. */
+  void learn(Fiber fiber, long heldNanos) {
+    partOf(fiber.share).learn(heldNanos, fiber.usedNanos);
+    ended += fiber.hasDeadline() ? 1 : 0;
   }
 
   /** Counts one that will be ready soon. */

@@ -112,6 +112,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     return addresses.get(node) instanceof Address.Unix;
   }
 
+  @Override
+  public boolean isSilent(String node) {
+    Switchboard own = boardsByLoop.get(Fiber.currentLoop());
+    return own != null && own.peer(node, false).isSilent();
+  }
+
   /** Says how far away each node is. See {@link #distance}. */
   public void measureBy(ToIntFunction<String> newDistances) {
     distances = newDistances;

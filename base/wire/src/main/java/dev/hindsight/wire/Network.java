@@ -43,6 +43,14 @@ public interface Network {
   /** Spreads a level that the ledger has logged. */
   default void learnLevel(int logged) {}
 
+  /**
+   * Whether a node has left the calling loop's ping unanswered. A busy one would not, so it is
+   * paused or cut off.
+   */
+  default boolean isSilent(String node) {
+    return false;
+  }
+
   /** Whether a node is known to run on this machine. */
   default boolean sharesMachine(String node) {
     return false;

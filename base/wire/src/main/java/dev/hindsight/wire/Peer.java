@@ -26,6 +26,7 @@ final class Peer {
   private long redialAtNanos = System.nanoTime();
   private String lastFailure = "";
   private boolean refused;
+  private boolean wasSilent;
 
   Peer(Switchboard board, String name) {
     this.board = board;
@@ -35,6 +36,11 @@ final class Peer {
 
   String name() {
     return name;
+  }
+
+  /** See {@link Network#isSilent}. */
+  boolean isSilent() {
+    return connection != null && (connection.isSilent() || (wasSilent && !connection.wasGreeted()));
   }
 
   void call(Service service, byte[] request, long deadlineNanos, CompletableFuture<byte[]> reply) {
@@ -100,6 +106,7 @@ final class Peer {
     connection = null;
     lastFailure = reason;
     refused = closed.wasRefused();
+    wasSilent = closed.isSilent();
     backOffNanos =
         closed.wasGreeted()
             ? 0

@@ -118,8 +118,8 @@ public final class RunQueue {
   /** Its turns are short for so much more work. */
   private long listeningNanos;
 
-  private final LoopBacklog light = new LoopBacklog(false);
-  private final LoopBacklog slow = new LoopBacklog(true);
+  private final LoopBacklog light = new LoopBacklog(false, () -> this.coreShare);
+  private final LoopBacklog slow = new LoopBacklog(true, () -> this.coreShare);
 
   private long windowNanos = ranUntilNanos;
   private long lightNanos;
@@ -181,6 +181,18 @@ public final class RunQueue {
     return slow;
   }
 
+  /**
+   * Whether a share has used up its {@linkplain Lateness ration}. That counts only where light work
+   * takes much of the loop, or cores are short: elsewhere its late fibers would gain nothing.
+   */
+  public boolean isBehind(Share share, long now) {
+    if (share.lateness.hasRoom(now)) {
+      return false;
+    }
+    judge(now);
+    return lightLoad > MOST_IDLE_LOAD || coreShare(now) < 0.5;
+  }
+
   /** The one that a fiber counts in, unless it is long. */
   LoopBacklog backlogOf(Fiber fiber) {
     return fiber.earnedLevel() < SLOW ? light : slow;
@@ -189,8 +201,11 @@ public final class RunQueue {
   /** The part of a core that long fibers can expect just now. */
   public double longShare(long now) {
     judge(now);
-    double ofCore = now - meteredNanos < REMEMBERED_NANOS ? coreShare : 1;
-    return Math.max(LEAST_LONG_SHARE, ofCore * Math.min(longShare, 1 - lightLoad));
+    return Math.max(LEAST_LONG_SHARE, coreShare(now) * Math.min(longShare, 1 - lightLoad));
+  }
+
+  private double coreShare(long now) {
+    return now - meteredNanos < REMEMBERED_NANOS ? coreShare : 1;
   }
 
   /** Whether long fibers leave most of the loop to light ones just now. */
@@ -201,7 +216,8 @@ public final class RunQueue {
 
   /** Hears for how much of a step the loop had a core. */
   void metered(long coreNanos, long nanos) {
-    double weight = Math.min(0.25, (double) nanos / REMEMBERED_NANOS);
+    double weight =
+        Math.min(0.25, (double) nanos / (light.isCold() ? WINDOW_NANOS : REMEMBERED_NANOS));
     coreShare += ((double) coreNanos / (double) Math.max(1, nanos) - coreShare) * weight;
     meteredNanos = ranUntilNanos;
   }
@@ -402,7 +418,7 @@ public final class RunQueue {
     }
     fiber.stepInTurn(level);
     starved |=
-        level < SLOW
+        (level < SLOW || level == OVERDUE)
             && fiber.queuedNanos > LoopBacklog.TELLING_WAIT_NANOS
             && !share.account.isLimited();
   }

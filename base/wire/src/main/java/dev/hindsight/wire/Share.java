@@ -22,11 +22,17 @@ public final class Share {
   /** A bit for each level at which it has left its turn, because it is past its limit. */
   int suspended;
 
+  final Lateness lateness = new Lateness();
   final LoopBacklog.Part light = new LoopBacklog.Part();
   final LoopBacklog.Part slow = new LoopBacklog.Part();
 
   public Share(CpuAccount account) {
     this.account = account;
+  }
+
+  /** Hears that a request has been let in. */
+  public void admitted(long now) {
+    lateness.admitted(now);
   }
 
   public CpuAccount account() {

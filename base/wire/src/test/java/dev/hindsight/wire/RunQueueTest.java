@@ -335,7 +335,12 @@ class RunQueueTest {
                 Fiber.start(
                     loop,
                     () -> {
-                      Fiber.promptly(Fiber::pass);
+                      var _ =
+                          Fiber.promptly(
+                              () -> {
+                                Fiber.pass();
+                                return true;
+                              });
                       mark.run();
                       return mark;
                     }));

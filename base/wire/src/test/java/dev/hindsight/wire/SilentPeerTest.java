@@ -6,8 +6,10 @@ import static dev.hindsight.wire.NetworkTest.failureOf;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,22 @@ class SilentPeerTest {
     slow.complete(new byte[] {2});
     assertArrayEquals(new byte[] {1}, call(a, "b", (byte) 1).join());
     assertArrayEquals(new byte[] {2}, waitingForC.join());
+  }
+
+  @Test
+  void aFrozenNodeIsKnownToBeSilentBeforeItIsDropped() {
+    networks.start("c").serve(Service.NODE, _ -> new CompletableFuture<>());
+    freezeB();
+    Supplier<List<Boolean>> watch =
+        () -> {
+          var _ = call(a, "c");
+          CompletableFuture<byte[]> reply = call(a, "b");
+          while (!a.isSilent("b") && !reply.isDone()) {
+            Fiber.sleepNanos(10_000_000);
+          }
+          return List.of(reply.isDone(), a.isSilent("c"));
+        };
+    assertEquals(List.of(false, false), Fiber.start(a.loops().next(), watch).join());
   }
 
   @Test

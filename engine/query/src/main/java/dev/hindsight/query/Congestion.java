@@ -4,6 +4,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Refusal;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** What a running query asks of admission, and tells it. */
 public interface Congestion {
@@ -16,9 +17,10 @@ public interface Congestion {
    * Returns, once the query may send a store a request, whether it had to wait. Each call is
    * followed by one of {@link #heardFrom}.
    *
-   * @throws Refusal if too many are waiting already
+   * @param explain gives the failure for a {@link Refusal}, since a lost store has a queue too
    */
-  default boolean asks(String store, Runnable beforeWaiting) {
+  default boolean asks(
+      String store, Runnable beforeWaiting, UnaryOperator<HindsightException> explain) {
     return false;
   }
 

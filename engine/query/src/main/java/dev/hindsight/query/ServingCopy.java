@@ -35,4 +35,9 @@ public interface ServingCopy {
 
   /** It never waits. */
   State at(Catalog catalog);
+
+  /** False while it has no data at any version. */
+  default boolean isBuilt() {
+    return this != NONE;
+  }
 }

@@ -120,6 +120,11 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
   }
 
   @Override
+  public boolean isBuilt() {
+    return held.current() != null;
+  }
+
+  @Override
   public void close() {
     upkeep.close();
     List<Kept> open = held.all();

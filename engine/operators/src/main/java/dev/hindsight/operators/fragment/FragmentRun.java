@@ -40,6 +40,8 @@ final class FragmentRun extends ShardRun {
   /** A page leaves after this long, even if empty, so that silence always means a stall. */
   private static final long PAGE_NANOS = 5_000_000;
 
+  private static final long LONGEST_PAGE_NANOS = 400_000_000;
+
   private static final long ROOM_WAIT_NANOS = 20_000_000;
 
   /** A gateway's wish for another page. */
@@ -85,7 +87,9 @@ final class FragmentRun extends ShardRun {
   private long expectedPageBytes;
   private boolean hasWaited;
   private boolean hasWritten;
-  private long pageStartNanos = System.nanoTime();
+  private final long startNanos = System.nanoTime();
+  private long pageStartNanos = startNanos;
+  private long computedBeforeNanos;
 
   private long announced;
   private long reportedProbes;
@@ -188,12 +192,23 @@ final class FragmentRun extends ShardRun {
 
   @Override
   protected void breathe() {
-    if (System.nanoTime() - pageStartNanos > PAGE_NANOS && entry.computes()) {
+    if (isPageDue(System.nanoTime()) && entry.computes()) {
       turnPage();
     } else {
       deadline.check();
       Fiber.breathe();
     }
+  }
+
+  /**
+   * On a busy loop most of a page's time is spent in the queue, and each slice would cost a round
+   * trip. So a page with little work stays for as long as the gateway is patient.
+   */
+  private boolean isPageDue(long now) {
+    long overNanos = now - pageStartNanos - PAGE_NANOS;
+    return overNanos > 0
+        && (overNanos > Math.min((now - startNanos) / 8, LONGEST_PAGE_NANOS)
+            || Fiber.computingNanos() - computedBeforeNanos > PAGE_NANOS);
   }
 
   @Override
@@ -349,6 +364,7 @@ final class FragmentRun extends ShardRun {
     reserve(0);
     demand = Fiber.await(next);
     pageStartNanos = System.nanoTime();
+    computedBeforeNanos = Fiber.computingNanos();
   }
 
   private byte[] takePage(long cursor) {

@@ -1,5 +1,6 @@
 package dev.hindsight.query.cache;
 
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.query.Congestion;
@@ -13,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,8 +118,9 @@ public final class SharedWork<K> {
 
   private record Watched(Congestion own, Runnable beat) implements Congestion {
     @Override
-    public boolean asks(String store, Runnable beforeWaiting) {
-      return own.asks(store, beforeWaiting);
+    public boolean asks(
+        String store, Runnable beforeWaiting, UnaryOperator<HindsightException> explain) {
+      return own.asks(store, beforeWaiting, explain);
     }
 
     @Override

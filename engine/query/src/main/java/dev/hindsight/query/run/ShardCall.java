@@ -16,9 +16,11 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardCall {
   private static final long HEDGE_NANOS = 20_000_000;
 
-  /** After this long, a hedge needs no budget. */
+  /** Once its replicas have been silent for this long, a hedge needs no budget. */
   private static final long OVERDUE_NANOS = 400_000_000;
 
   /** Once a page has been wanted for this long, replicas that have failed are not asked again. */
@@ -42,6 +44,8 @@ final class ShardCall {
 
   /** Starting afresh repeats work, so the wait for a silent replica grows with the call's age. */
   private static final long MOST_PATIENCE_NANOS = 1_000_000_000;
+
+  private static final int WAITED_PER_LEFT = 7;
 
   /** A fault in the fragment itself would stop every replica at the same row. */
   private static final int MOST_RESTARTS = 8;
@@ -108,13 +112,25 @@ final class ShardCall {
     replicas = view.replicas(run.query().catalog().layout(), shard);
     // A long query's requests give way at a replica, so their time says nothing of its capacity.
     if (!Fiber.isLong()) {
-      if (run.query().congestion().asks(storeName(), run::sendRound)) {
+      if (run.query().congestion().asks(storeName(), run::sendRound, this::explain)) {
         run.disturbed();
       }
       asking = true;
     }
     run.opened(this, shard, keyTerms);
     run.requested();
+  }
+
+  private HindsightException explain(HindsightException refusal) {
+    return Arrays.stream(replicas.nodes()).allMatch(this::isSilent) ? silent() : refusal;
+  }
+
+  private boolean isSilent(Replicas.Node node) {
+    return run.federation().network().isSilent(node.name);
+  }
+
+  private HindsightException silent() {
+    return unreachable("its replicas do not answer");
   }
 
   /** Sends the first requests of calls that were made together. */
@@ -179,14 +195,19 @@ final class ShardCall {
         continue;
       }
 
-      long patience = patienceNanos(now);
+      // A pause may end, so silent replicas get most of the query's time.
+      long spareNanos = leftNanos() - (now - wantedNanos) / WAITED_PER_LEFT;
+      if (spareNanos <= 0 && awaited().allMatch(this::isSilent)) {
+        throw silent();
+      }
+      run.query().deadline().check();
+      long patience = patienceNanos();
       if (now - sentNanos >= patience) {
         sentNanos = now;
         hedge(now, patience);
         continue;
       }
-      waitForAny(patience - (now - sentNanos));
-      run.query().deadline().check();
+      waitForAny(Math.min(patience - (now - sentNanos), Math.max(spareNanos, HEDGE_NANOS)));
     }
   }
 
@@ -241,9 +262,9 @@ final class ShardCall {
         .tell(replicas.nodes()[replica].name, Service.FRAGMENT, FragmentRequests.close(waiting));
   }
 
-  private long patienceNanos(long now) {
+  private long patienceNanos() {
     long least = Fiber.isLong() ? OVERDUE_NANOS / 2 : HEDGE_NANOS;
-    return chosen < 0 ? least : Math.min(least + (now - startNanos) / 4, MOST_PATIENCE_NANOS);
+    return Math.min(least + (sentNanos - startNanos) / 4, MOST_PATIENCE_NANOS);
   }
 
   private void hedge(long now, long patience) {
@@ -255,9 +276,22 @@ final class ShardCall {
                 && replicas.nodes()[chosen].silenceNanos(now) > patience / 2);
     if (worthIt
         && Long.bitCount(tried) < replicas.nodes().length
-        && (view.takeHedge() || now - wantedNanos > OVERDUE_NANOS)) {
+        && (view.takeHedge() || isUnheard(now))) {
       askAnother(now);
     }
+  }
+
+  /** Replicas that answer other requests are only busy, and asking more would add to that. */
+  private boolean isUnheard(long now) {
+    return awaited().allMatch(node -> node.silenceNanos(now) > OVERDUE_NANOS);
+  }
+
+  private Stream<Replicas.Node> awaited() {
+    return attempts.stream().map(attempt -> replicas.nodes()[attempt.replica]);
+  }
+
+  private long leftNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(run.query().deadline().remainingMillis());
   }
 
   private Page accept(Attempt winner) {
@@ -346,8 +380,7 @@ final class ShardCall {
         throw failure;
       }
       // Replicas have turned it away for longer than it has left.
-      if (TimeUnit.NANOSECONDS.toMillis(now - wantedNanos)
-          > run.query().deadline().remainingMillis()) {
+      if (now - wantedNanos > leftNanos()) {
         throw new Refusal(failure.getMessage());
       }
       passes++;

@@ -1,10 +1,12 @@
 package dev.hindsight.gateway.admission;
 
-import dev.hindsight.catalog.Store;
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -12,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * How far behind each store is with this gateway's small writes. The queue for commits cannot tell,
@@ -23,17 +26,30 @@ final class CommitLags {
 
   private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private final int[] inFlight = new int[Store.MAX_STORES];
+  private static final int MOST_IDLE = 256;
 
-  /**
-   * When the youngest write that has ended began, by a clock that stops while none is in flight.
-   */
-  private final long[] reachedNanos = new long[Store.MAX_STORES];
+  /** The writes to one set of stores. */
+  private static final class Lag {
+    int inFlight;
 
-  private final long[] endedNanos = new long[Store.MAX_STORES];
+    /**
+     * When the youngest write that has ended began, by a clock that stops while none is in flight.
+     */
+    long reachedNanos;
 
-  /** The stores whose latest write could not be applied, since they or the ledger were away. */
-  private volatile long failing;
+    long endedNanos;
+
+    /** Whether the latest could not be applied, since a store or the ledger was away. */
+    boolean failing;
+
+    Lag(long now) {
+      reachedNanos = now;
+      endedNanos = now;
+    }
+  }
+
+  /** By mask. A write to two stores does not tell which of them holds it up. */
+  private final Map<Long, Lag> lags = new HashMap<>();
 
   /** A store's answer to whether it is down, which all refusals share for a while. */
   private record Inquiry(long askedNanos, CompletableFuture<Boolean> down) {}
@@ -64,36 +80,49 @@ final class CommitLags {
   }
 
   synchronized void began(long stores, long now) {
-    for (long rest = stores; rest != 0; rest &= rest - 1) {
-      int store = Long.numberOfTrailingZeros(rest);
-      if (inFlight[store]++ == 0) {
-        long idleNanos = now - endedNanos[store];
-        reachedNanos[store] = idleNanos > REMEMBERED_NANOS ? now : reachedNanos[store] + idleNanos;
-      }
+    if (lags.size() > MOST_IDLE) {
+      lags.values().removeIf(lag -> lag.inFlight == 0);
+    }
+    Lag lag = lags.computeIfAbsent(stores, _ -> new Lag(now));
+    if (lag.inFlight++ == 0) {
+      long idleNanos = now - lag.endedNanos;
+      lag.reachedNanos = idleNanos > REMEMBERED_NANOS ? now : lag.reachedNanos + idleNanos;
     }
   }
 
   synchronized void ended(long stores, long beganNanos, long now) {
-    for (long rest = stores; rest != 0; rest &= rest - 1) {
-      int store = Long.numberOfTrailingZeros(rest);
-      inFlight[store]--;
-      reachedNanos[store] += Math.max(0, beganNanos - reachedNanos[store]);
-      endedNanos[store] = now;
-    }
+    Lag lag = requireNonNull(lags.get(stores));
+    lag.inFlight--;
+    lag.reachedNanos += Math.max(0, beganNanos - lag.reachedNanos);
+    lag.endedNanos = now;
   }
 
   /** Hears whether a write was applied, or failed for want of the nodes that it needs. */
-  void reached(long stores, boolean reached) {
-    if ((failing & stores) != (reached ? 0 : stores)) {
-      synchronized (this) {
-        failing = reached ? failing & ~stores : failing | stores;
-      }
+  synchronized void reached(long stores, boolean reached) {
+    if (reached) {
+      within(stores).forEach(lag -> lag.failing = false);
+    } else {
+      lags.computeIfAbsent(stores, _ -> new Lag(System.nanoTime())).failing = true;
     }
+  }
+
+  /** Those whose trouble a write to some stores would meet too. */
+  private Stream<Lag> within(long stores) {
+    if (Long.bitCount(stores) == 1) {
+      return Stream.ofNullable(lags.get(stores));
+    }
+    return lags.entrySet().stream()
+        .filter(each -> each.getKey() != 0 && (each.getKey() & ~stores) == 0)
+        .map(Map.Entry::getValue);
+  }
+
+  private synchronized boolean isFailing(long stores) {
+    return within(stores).anyMatch(lag -> lag.failing);
   }
 
   /** Writes to a store that is down lag too, and that is no overload. It may wait briefly. */
   HindsightException explain(long stores, HindsightException refusal) {
-    return (failing & stores) == 0 && !isAnyDown(stores)
+    return !isFailing(stores) && !isAnyDown(stores)
         ? refusal
         : HindsightException.notApplied("a store that it needs takes no writes just now", null);
   }
@@ -110,16 +139,15 @@ final class CommitLags {
                       ? last
                       : new Inquiry(now, isDown.apply(store))));
     }
-    return asked.stream().anyMatch(inquiry -> Fiber.await(inquiry.down));
+    return Fiber.promptly(() -> asked.stream().anyMatch(inquiry -> Fiber.await(inquiry.down)));
   }
 
   /** The longest lag of those stores that have their probes. */
   synchronized long nanos(long stores, long now) {
-    long most = 0;
-    for (long rest = stores; rest != 0; rest &= rest - 1) {
-      int store = Long.numberOfTrailingZeros(rest);
-      most = Math.max(most, inFlight[store] < PROBES ? 0 : now - reachedNanos[store]);
-    }
-    return most;
+    return within(stores)
+        .filter(lag -> lag.inFlight >= PROBES)
+        .mapToLong(lag -> now - lag.reachedNanos)
+        .max()
+        .orElse(0);
   }
 }

@@ -133,7 +133,7 @@ final class Gate {
   /**
    * Lets a request in, or throws a {@link Refusal}.
    *
-   * @param full whether its client has used up its room to wait in
+   * @param full whether its client may bring no more just now
    */
   void judge(Outlook outlook, boolean full, long leftNanos, long now) {
     double neededNanos =

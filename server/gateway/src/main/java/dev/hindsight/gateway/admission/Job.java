@@ -14,6 +14,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,16 +25,6 @@ import org.jspecify.annotations.Nullable;
  * work is too long.
  */
 public abstract class Job implements Congestion, AutoCloseable {
-  /** The timing of one query, inside that of the query that it is a step of. */
-  private record Timing(ShapeCosts.Meter meter, long beforeNanos, @Nullable Timing outer) {
-    long usedNanos() {
-      return Fiber.chargedNanos() - beforeNanos;
-    }
-  }
-
-  /** Soon after this a query leaves the light levels, and may not run again while refusable. */
-  private static final long NEARLY_SLOW_NANOS = 7_000_000;
-
   /** Shorter waits may be one pause of the process, and are no overload. */
   private static final long TELLING_WAIT_NANOS = 250_000_000;
 
@@ -41,19 +32,14 @@ public abstract class Job implements Congestion, AutoCloseable {
   private final Waits waits = new Waits(this::queuedNanos);
   private final LoopResources resources;
   private final Seat seat;
+  private final QueryRuns runs;
 
   /** Null until it has entered, and once it has ended. */
   private @Nullable Kind kind;
 
-  private @Nullable Timing timing;
-  private @Nullable Permit heavy;
   private @Nullable StorePermits stores;
   private boolean judgedAsSlow;
-  private long reportedNanos;
-  private long reportedMark;
   private LongSupplier queueClock = () -> 0;
-
-  /** The time that it had when it entered. */
   private long allowedNanos;
 
   private volatile boolean waiting;
@@ -70,6 +56,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     resources = admission.on(loop);
     seat = resources.seat(key, name);
     seat.client.limitTo(cores);
+    runs = new QueryRuns(this, resources, seat.client, waits);
   }
 
   /** Whether it is young enough for a quick refusal. */
@@ -107,6 +94,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     allowedNanos = leftNanos;
     queueClock = Fiber.queueClock();
     Fiber.join(shareOf(as));
+    shareOf(as).admitted(System.nanoTime());
     Fiber.endWithin(leftNanos);
     seat.client.requests.increment();
     kind = as;
@@ -182,17 +170,7 @@ public abstract class Job implements Congestion, AutoCloseable {
    */
   public final long committing(long stores, Supplier<Long> commit) {
     CommitLags lags = admission.commitLags;
-    Permit permit;
-    try {
-      if (isRefusable()) {
-        long now = System.nanoTime();
-        resources.lag.judge(
-            new Gate.Outlook(0, 0, 0, lags.nanos(stores, now)), false, leftNanos(), now);
-      }
-      permit = take(resources.commits);
-    } catch (Refusal refusal) {
-      throw lags.explain(stores, admission.snapshots().explain(refusal));
-    }
+    Permit permit = takeCommitPermit(lags, stores);
     try {
       return lags.timed(stores, commit);
     } finally {
@@ -200,7 +178,26 @@ public abstract class Job implements Congestion, AutoCloseable {
     }
   }
 
-  private Permit awaited(Permit permit) {
+  private Permit takeCommitPermit(CommitLags lags, long stores) {
+    try {
+      if (isRefusable()) {
+        long now = System.nanoTime();
+        resources.lag.judge(
+            new Gate.Outlook(0, 0, 0, lags.nanos(stores, now)), false, leftNanos(), now);
+      }
+      return take(resources.commits);
+    } catch (Refusal refusal) {
+      boolean wasYoung = isRefusable();
+      HindsightException told = lags.explain(stores, admission.snapshots().explain(refusal));
+      // Asking whether the store is down may have left it too old for a quick refusal.
+      if (told instanceof Refusal && wasYoung && !isRefusable()) {
+        return takeCommitPermit(lags, stores);
+      }
+      throw told;
+    }
+  }
+
+  final Permit awaited(Permit permit) {
     if (permit.granted().state() == Future.State.SUCCESS) {
       return permit;
     }
@@ -237,10 +234,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     return waitedNanos > TELLING_WAIT_NANOS
         && (2 * (seat.client.isLimited() ? waitedNanos - queuedNanos() : waitedNanos)
                 > allowedNanos - leftNanos()
-            || (timing != null
-                && heavy != null
-                && !seat.client.isLimited()
-                && timing.meter.isKnownToFit(reportedNanos, allowedNanos / 4 * 3)));
+            || (!seat.client.isLimited() && runs.isKnownToFit()));
   }
 
   /** The refusal of one that is. */
@@ -253,27 +247,23 @@ public abstract class Job implements Congestion, AutoCloseable {
                     .formatted((double) TimeUnit.NANOSECONDS.toMillis(waits.nanos()) / 1000)));
   }
 
-  /**
-   * Times a query until {@link #ran}, and takes a heavy one's permit if it seems to be that. Says
-   * whether it had to wait.
-   */
-  public final boolean weigh(String shape, double predictedMicros) {
-    Timing own =
-        new Timing(
-            admission.costs.weigh(shape, (long) (1000 * predictedMicros), seat.client),
-            Fiber.chargedNanos(),
-            timing);
-    timing = own;
-    reportedNanos = 0;
-    resumePace();
-    if (own.meter.isSlow()) {
-      judgeAsSlow();
+  public final QueryRuns runs() {
+    return runs;
+  }
+
+  @Override
+  public boolean worked(long remoteNanos) {
+    Fiber.charge(remoteNanos);
+    try {
+      return runs.worked(remoteNanos > 0);
+    } catch (HindsightException refusal) {
+      stop(refusal);
+      throw refusal;
     }
-    return own.meter.isHeavy() && heavy == null && becomeHeavy(own, true);
   }
 
   /** Refuses it, the first time, if its client's queries that are not light wait too long. */
-  private void judgeAsSlow() {
+  final void judgeAsSlow() {
     boolean first = !judgedAsSlow;
     judgedAsSlow = true;
     if (first && kind != null && isRefusable() && !isAnswering()) {
@@ -285,132 +275,30 @@ public abstract class Job implements Congestion, AutoCloseable {
     }
   }
 
-  /** Ends the timing of the latest query. One that it ran inside of is timed on. */
-  public final void ran(boolean finished) {
-    Timing own = timing;
-    if (own != null) {
-      // One that was held up is given up before its time is quite over.
-      boolean outOfTime =
-          !finished && leftNanos() < Math.max(RunQueue.LONG_NANOS, allowedNanos / 5);
-      own.meter.end(own.usedNanos(), finished, outOfTime);
-      timing = own.outer;
-    }
-    if (timing == null && heavy != null) {
-      heavy.release();
-      heavy = null;
-    }
-  }
-
-  /** Ends the timing of all its queries. */
-  public final void endRuns(boolean finished) {
-    while (timing != null) {
-      ran(finished);
-    }
-  }
-
-  @Override
-  public boolean worked(long remoteNanos) {
-    Fiber.charge(remoteNanos);
-    Timing own = timing;
-    if (own == null) {
-      return false;
-    }
-    long usedNanos = own.usedNanos();
-    try {
-      if (Fiber.chargedNanos() > NEARLY_SLOW_NANOS) {
-        judgeAsSlow();
-      }
-      if (own.meter.provesHeavy(usedNanos) && heavy == null) {
-        becomeHeavy(own, false);
-        return true;
-      }
-      if (usedNanos - reportedNanos > RunQueue.LONG_NANOS / 10
-          || (remoteNanos > 0 && heavy == null)) {
-        countPace(usedNanos);
-        if (heavy != null) {
-          report(heavy, own.meter, usedNanos);
-        }
-      }
-    } catch (HindsightException refusal) {
-      stop(refusal);
-      throw refusal;
-    }
-    return false;
-  }
-
-  /** In a crowd, queries also wait for each other on replicas, which shows only in their pace. */
-  private void countPace(long usedNanos) {
-    if ((resources.heavy.held() > 1 || admission.isStrained()) && !seat.client.isLimited()) {
-      waits.countFrom(reportedMark + usedNanos - reportedNanos);
-    }
-    reportedNanos = usedNanos;
-    resumePace();
-  }
-
-  /** Tells the queue how a heavy run is getting on, and refuses one that cannot end in time. */
-  private void report(Permit permit, ShapeCosts.Meter meter, long usedNanos) {
-    double speed = heavySpeed();
-    permit.report(usedNanos, meter.leftNanos(usedNanos), speed);
-    long leftNanos = leftNanos();
-    if (!isAnswering()
-        && isHeldUp()
-        && Gate.isHopeless(
-            meter.leastTimeNanos(permit, usedNanos, speed), allowedNanos - leftNanos, leftNanos)) {
-      throw heldUp();
-    }
-  }
-
-  /** Leaves the time since it last worked out of its pace, as after a wait for another server. */
-  protected final void resumePace() {
-    reportedMark = waits.mark();
-  }
-
-  private double heavySpeed() {
-    return Math.min(cores(), RunQueue.of(resources.loop).longShare(System.nanoTime()));
-  }
-
   /**
-   * In the middle of a run it may hold what the holders of the permits wait for, so it does not
-   * wait.
+   * Whether slow work waits on its loop. A query is then weighed by the last known catalog, since
+   * after its snapshot it may be too old for a quick refusal.
    */
-  private boolean becomeHeavy(Timing own, boolean mayWait) {
-    long workNanos = own.meter.leftNanos(own.usedNanos());
-    long leftNanos = leftNanos();
-    double speed = heavySpeed();
-    Permit permit;
-    try {
-      permit =
-          resources.heavy.ask(
-              seat.client,
-              workNanos,
-              speed,
-              own.meter.mayBeSlowedTooMuch(speed, own.usedNanos(), leftNanos),
-              leftNanos,
-              isRefusable() && !isAnswering());
-    } catch (Refusal refusal) {
-      throw admission.snapshots().explain(refusal);
-    }
-    if (!mayWait && !permit.granted().isDone()) {
-      permit.abandon();
-      permit = resources.heavy.overdraw(seat.client, workNanos);
-    }
+  public final boolean hasSlowBacklog() {
+    return RunQueue.of(resources.loop).slow().count() > 0 || resources.heavy.waiting() > 0;
+  }
+
+  final void countAsHeavy() {
     if (kind == Kind.LIGHT || kind == Kind.FORWARDED) {
       resources.count(kind, false, -1);
       kind = Kind.HEAVY;
       resources.count(kind, false, 1);
     }
-    boolean queues = !permit.granted().isDone();
-    heavy = awaited(permit);
-    if (queues) {
-      // It would be overdue at once, and go before those that are nearer their deadlines.
-      Fiber.endWithin(leftNanos());
-    }
-    Fiber.becomeLong();
-    return queues;
+  }
+
+  /** The time that it had when it entered. */
+  final long allowedNanos() {
+    return allowedNanos;
   }
 
   @Override
-  public final boolean asks(String store, Runnable beforeWaiting) {
+  public final boolean asks(
+      String store, Runnable beforeWaiting, UnaryOperator<HindsightException> explain) {
     if (stores == null) {
       stores = new StorePermits();
     }
@@ -420,8 +308,9 @@ public abstract class Job implements Congestion, AutoCloseable {
     try {
       return awaitStore(stores, store, beforeWaiting);
     } catch (Refusal refusal) {
-      stop(refusal);
-      throw refusal;
+      HindsightException told = explain.apply(refusal);
+      stop(told);
+      throw told;
     }
   }
 
@@ -459,16 +348,7 @@ public abstract class Job implements Congestion, AutoCloseable {
    * may call.
    */
   public Runnable stepAside() {
-    Permit given = heavy;
-    if (given == null) {
-      return () -> {};
-    }
-    given.abandon();
-    return () -> {
-      if (heavy == given) {
-        heavy = resources.heavy.overdraw(seat.client, RunQueue.LONG_NANOS);
-      }
-    };
+    return runs.stepAside();
   }
 
   /** The same around a wait. */
@@ -520,7 +400,7 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   @Override
   public void close() {
-    endRuns(false);
+    runs.endRuns(false);
     if (stores != null) {
       stores.close();
     }

@@ -75,7 +75,12 @@ final class LoopResources {
 
   /** Refuses a request that would wait too long for the loop's light work and its snapshot. */
   void judge(Share share, long snapshotNanos, boolean full, long leftNanos, long now) {
-    cpu.judge(outlook(RunQueue.of(loop).light(), share, snapshotNanos, now), full, leftNanos, now);
+    RunQueue queue = RunQueue.of(loop);
+    cpu.judge(
+        outlook(queue.light(), share, snapshotNanos, now),
+        full || queue.isBehind(share, now),
+        leftNanos,
+        now);
   }
 
   /** The same for one that was read too late for a quick refusal. */

@@ -129,6 +129,13 @@ public final class Permits {
       return waiting() > 0;
     }
 
+    /** Whether nobody else holds such a permit, or waits for one. */
+    boolean isAlone() {
+      synchronized (Permits.this) {
+        return held.size() + waiting <= 1;
+      }
+    }
+
     /** How many its client holds that were granted earlier. */
     long rank() {
       synchronized (Permits.this) {

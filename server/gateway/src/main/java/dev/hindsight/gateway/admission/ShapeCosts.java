@@ -38,16 +38,18 @@ final class ShapeCosts {
   /**
    * {@code heavyNanos} follows its heavy runs, and {@code shortestNanos} is the shortest of them.
    * Both are 0 until one has ended.
+   *
+   * @param finished whether the latest of them did, or else ran out of time
    */
-  private record Cost(long meanNanos, long heavyNanos, long shortestNanos) {
-    Cost withHeavyRun(long nanos) {
+  private record Cost(long meanNanos, long heavyNanos, long shortestNanos, boolean finished) {
+    Cost withHeavyRun(long nanos, boolean toItsEnd) {
       return heavyNanos == 0
-          ? new Cost(meanNanos, nanos, nanos)
-          : new Cost(meanNanos, (heavyNanos + nanos) / 2, Math.min(shortestNanos, nanos));
+          ? new Cost(meanNanos, nanos, nanos, toItsEnd)
+          : new Cost(meanNanos, (heavyNanos + nanos) / 2, Math.min(shortestNanos, nanos), toItsEnd);
     }
   }
 
-  private static final Cost UNKNOWN = new Cost(0, 0, 0);
+  private static final Cost UNKNOWN = new Cost(0, 0, 0, false);
 
   private final Map<String, Cost> costs = new ConcurrentHashMap<>();
 
@@ -121,14 +123,18 @@ final class ShapeCosts {
 
     /** Whether earlier runs, which this one has not outrun, needed less than some time. */
     boolean isKnownToFit(long usedNanos, long nanos) {
-      return usedNanos < cost().heavyNanos && cost().heavyNanos < nanos;
+      return cost().finished && usedNanos < cost().heavyNanos && cost().heavyNanos < nanos;
     }
 
     /**
      * The time that a heavy run is likely to need at least. A client's first is never given up on a
-     * guess, and can expect the time of its later ones if those are.
+     * guess, and can expect the time of its later ones if those are. Nobody would gain by giving up
+     * a lone one.
      */
     double leastTimeNanos(Permits.Permit permit, long usedNanos, double speed) {
+      if (permit.isAlone()) {
+        return 0;
+      }
       Cost cost = cost();
       // Not the mean, which one run with other constants can raise without bound.
       double knownNanos = (double) Math.max(0, cost.shortestNanos - usedNanos);
@@ -171,7 +177,7 @@ final class ShapeCosts {
         note(usedNanos);
       }
       if (heavy && (finished || (timedOut && usedNanos > cost().heavyNanos))) {
-        keep(cost().withHeavyRun(Math.max(1, usedNanos)));
+        keep(cost().withHeavyRun(Math.max(1, usedNanos), finished));
       }
       if (surprise) {
         client.surprises.decrementAndGet();
@@ -186,7 +192,7 @@ final class ShapeCosts {
       if (!noted && (!knownQuick || nanos >= QUICK_NANOS)) {
         Cost before = cost();
         long mean = before.meanNanos + (Math.min(MOST_NANOS, nanos) - before.meanNanos) / 4;
-        keep(new Cost(mean, before.heavyNanos, before.shortestNanos));
+        keep(new Cost(mean, before.heavyNanos, before.shortestNanos, before.finished));
       }
       noted = true;
     }

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.call;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Job;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
@@ -42,5 +43,11 @@ public record Backend(
       handover.requireCurrent(now);
     }
     return past.at(version, now, stores);
+  }
+
+  /** Waits for others' work that a query needs, and for its permit. Says whether it had to. */
+  public boolean admit(Query query, Job job) {
+    boolean waited = runner.awaitOthers(query);
+    return job.runs().weigh(query.shape().id(), predictedMicros.applyAsDouble(query)) || waited;
   }
 }

@@ -2,13 +2,10 @@ package dev.hindsight.gateway.call;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Region;
-import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Limits;
 import dev.hindsight.gateway.access.Right;
@@ -18,19 +15,9 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.operators.Deadline;
-import dev.hindsight.query.PseudoGraphs;
-import dev.hindsight.query.Query;
-import dev.hindsight.query.ResultSink;
-import dev.hindsight.query.ServingCopy;
-import dev.hindsight.query.Transaction;
-import dev.hindsight.rdf.TermRules;
-import dev.hindsight.sparql.ParseMeter;
-import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -39,7 +26,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 public final class Call implements AutoCloseable {
   public static final AsciiString VERSION = AsciiString.cached("Hindsight-Version");
   public static final long USUAL_TIMEOUT_MILLIS = Exchange.USUAL_TIMEOUT_MILLIS;
-
-  /** Parsing a text longer than this would hold up the event loop. */
-  public static final int LONG_TEXT_CHARACTERS = 8 << 10;
 
   private static final int LISTED_CHARACTERS = 2000;
 
@@ -68,15 +51,14 @@ public final class Call implements AutoCloseable {
   private final CallJob job;
   private final Limits limits;
   private boolean loggedIfSlow;
-  private final List<MemoryAccount.Holding> parses = new ArrayList<>(1);
+  private final CallParser parser = new CallParser(this);
+  private final CallQueries queries = new CallQueries(this);
   private final AtomicLong neededStores = new AtomicLong();
   private final AtomicInteger fetches = new AtomicInteger();
   private @Nullable UploadWatch watch;
   private RunningCalls.@Nullable Entry listing;
   private volatile String text = "";
-  private volatile String shape = "";
   private volatile boolean cancelled;
-  private volatile @Nullable Catalog queried;
   private volatile @Nullable CallAccess access;
 
   /** Refuses a caller with no valid token. */
@@ -101,6 +83,14 @@ public final class Call implements AutoCloseable {
 
   public CallJob job() {
     return job;
+  }
+
+  public CallParser parser() {
+    return parser;
+  }
+
+  public CallQueries queries() {
+    return queries;
   }
 
   public Backend backend() {
@@ -312,14 +302,12 @@ public final class Call implements AutoCloseable {
    * is no longer charged after it, so the work must not keep that.
    */
   public <T> T carryThrough(Supplier<T> work) {
-    int before = parses.size();
+    Runnable forgetParsed = parser.mark();
     return new FreshStarts(exchange, job, backend.admission().memory())
         .run(
             work,
             () -> {
-              while (parses.size() > before) {
-                parses.removeLast().close();
-              }
+              forgetParsed.run();
               catalog = null;
             });
   }
@@ -351,122 +339,6 @@ public final class Call implements AutoCloseable {
     return requireNonNull(deadline);
   }
 
-  /** Runs a query that is one step of the call, as a heavy one if it belongs with those. */
-  void run(Query query, ResultSink sink) {
-    asStep(query, () -> backend.runner().run(query, sink));
-  }
-
-  /** The same for other work that runs the query. */
-  public void asStep(Query query, Runnable work) {
-    boolean finished = false;
-    try {
-      job.weigh(query.shape().id(), backend.predictedMicros().applyAsDouble(query));
-      work.run();
-      finished = true;
-    } finally {
-      job.ran(finished);
-    }
-  }
-
-  /**
-   * A call's first query, once it may run. If it had to wait it takes a new snapshot, since
-   * replicas keep old ones only for a while.
-   */
-  public Query admit(ParsedQuery parsed, Dataset dataset) {
-    Query query = query(parsed, dataset, null);
-    boolean waited = backend.runner().awaitOthers(query);
-    if (!job.weigh(query.shape().id(), backend.predictedMicros().applyAsDouble(query)) && !waited) {
-      return query;
-    }
-    renewCatalog();
-    return query(parsed, dataset, null);
-  }
-
-  /** Runs a parser. What it builds is charged until the request ends. */
-  public <T> T parse(String source, Supplier<T> parser) {
-    MemoryAccount.Holding parsed = exchange.memory().hold();
-    parses.add(parsed);
-    try {
-      LongConsumer meter = parsed::add;
-      LongConsumer untilDeadline =
-          source.length() < LONG_TEXT_CHARACTERS ? meter : meter.andThen(_ -> deadline().check());
-      return runParser(source, () -> ParseMeter.during(untilDeadline, parser));
-    } catch (HindsightException failure) {
-      parsed.close();
-      throw failure;
-    }
-  }
-
-  /** Here if its text is short, and otherwise on another thread. */
-  private <T> T runParser(String source, Supplier<T> parser) {
-    return source.length() < LONG_TEXT_CHARACTERS
-        ? parser.get()
-        : job.with(
-            backend.admission().parsers(),
-            () ->
-                Fiber.await(
-                    CompletableFuture.supplyAsync(
-                        () -> {
-                          deadline().check();
-                          return parser.get();
-                        },
-                        backend.parsers())));
-  }
-
-  /** Notes the shape of the call's first query. */
-  public void name(ParsedQuery parsed) {
-    if (shape.isEmpty()) {
-      shape = parsed.shape().id();
-    }
-  }
-
-  /** The query as this caller may run it, on this call's snapshot. */
-  public Query query(ParsedQuery parsed, Dataset dataset, @Nullable Transaction transaction) {
-    name(parsed);
-    long stores = readStores();
-    Catalog read = readCatalog();
-    queried = read;
-    return new Query(
-        parsed.shape(),
-        parsed.parameters(),
-        dataset,
-        read,
-        stores,
-        deadline(),
-        parameters().chooses("planner", "learned", "baseline"),
-        !parameters().chooses("cache", "on", "off") && transaction == null,
-        transaction,
-        null,
-        parameters().chooses("copies", "on", "off") || transaction != null
-            ? ServingCopy.NONE
-            : backend.copy(),
-        job);
-  }
-
-  /** The snapshot of its latest query, if it has made one. Any thread may ask. */
-  @Nullable Catalog queried() {
-    return queried;
-  }
-
-  /** The dataset that two parameters name, or null if neither is given. */
-  public @Nullable Dataset dataset(String defaultParameter, String namedParameter) {
-    List<Term> defaults = graphs(defaultParameter);
-    List<Term> named = graphs(namedParameter);
-    return defaults.isEmpty() && named.isEmpty() ? null : new Dataset(defaults, named);
-  }
-
-  private List<Term> graphs(String parameter) {
-    List<String> values = parameters().all(parameter);
-    // Forms send the field even when it was left blank, and rdflib when no graph was named.
-    return values.isEmpty()
-        ? List.of()
-        : values.stream()
-            .filter(iri -> !iri.isEmpty() && !iri.equals(PseudoGraphs.RDFLIB_DEFAULT))
-            .distinct()
-            .map(TermRules::iri)
-            .toList();
-  }
-
   /** Stops the call. Any thread may ask. */
   public void cancel() {
     cancelled = true;
@@ -483,10 +355,6 @@ public final class Call implements AutoCloseable {
     return Long.toString(id, Character.MAX_RADIX);
   }
 
-  public String shape() {
-    return shape;
-  }
-
   /** An entry in the list of running calls. Any thread may ask. */
   public Map<String, Object> describe() {
     return Json.object(
@@ -501,7 +369,7 @@ public final class Call implements AutoCloseable {
         "client",
         exchange.client().getHostAddress(),
         "shape",
-        shape,
+        queries.shape(),
         "text",
         text.substring(0, Math.min(text.length(), LISTED_CHARACTERS)));
   }

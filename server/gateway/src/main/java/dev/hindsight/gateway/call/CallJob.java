@@ -126,7 +126,12 @@ public final class CallJob extends Job {
       long nanos = Math.min(holdNanos.get(), Admission.REFUSABLE_NANOS - exchange.ageNanos());
       if (nanos > 0) {
         // A refusal must not wait behind the work that caused it.
-        Fiber.promptly(() -> Fiber.sleepNanos(nanos));
+        var _ =
+            Fiber.promptly(
+                () -> {
+                  Fiber.sleepNanos(nanos);
+                  return true;
+                });
       }
     }
   }
@@ -196,13 +201,13 @@ public final class CallJob extends Job {
     try {
       return outside.await(address, wait);
     } finally {
-      resumePace();
+      runs().resumePace();
     }
   }
 
   @Override
   public void close() {
-    endRuns(exchange.response().isCommitted() && exchange.failure() == null);
+    runs().endRuns(exchange.response().isCommitted() && exchange.failure() == null);
     endMemoryTurn();
     if (outside != null) {
       outside.close();

@@ -56,7 +56,7 @@ final class FreshStarts {
           }
           exchange.answerWith(() -> {});
           forget.run();
-          job.endRuns(false);
+          job.runs().endRuns(false);
           job.endMemoryTurn();
           job.lostSince(mark);
           job.waitForOthers(() -> pauseAfter(lack));

@@ -52,7 +52,7 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
   }
 
   public void run(ParsedQuery query, Dataset dataset, ResultSink sink) {
-    call.run(call.query(query, dataset, transaction), sink);
+    call.queries().run(call.queries().query(query, dataset, transaction), sink);
   }
 
   public static ParsedQuery allTriples() {
@@ -90,19 +90,22 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
 
   /** Hands over each graph of a store that has triples. It reads the whole store. */
   public void graphsOf(int store, Consumer<Term> graphs) {
-    call.run(
-        call.query(Queries.parse(ALL_GRAPHS, null), Dataset.EVERYTHING, transaction)
-            .within(1L << store),
-        new Decoding(row -> graphs.accept(requireNonNull(row[0]))));
+    call.queries()
+        .run(
+            call.queries()
+                .query(Queries.parse(ALL_GRAPHS, null), Dataset.EVERYTHING, transaction)
+                .within(1L << store),
+            new Decoding(row -> graphs.accept(requireNonNull(row[0]))));
   }
 
   /** How many quads a store has in a dataset's named graphs, up to a limit. */
   public int countQuads(int store, Dataset dataset, int limit) {
     List<Boolean> found = new ArrayList<>();
     ParsedQuery some = Queries.parse("SELECT ?g { GRAPH ?g { ?s ?p ?o } } LIMIT " + limit, null);
-    call.run(
-        call.query(some, dataset, transaction).within(1L << store),
-        new Decoding(_ -> found.add(true)));
+    call.queries()
+        .run(
+            call.queries().query(some, dataset, transaction).within(1L << store),
+            new Decoding(_ -> found.add(true)));
     return found.size();
   }
 
@@ -128,20 +131,24 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
         new ElementNamedGraph(Var.alloc("g"), pattern(Nodes.node(predicate))),
         where -> {
           Query query =
-              call.query(
-                  Queries.select(where, List.of("s", "o", "g")), Dataset.EVERYTHING, transaction);
+              call.queries()
+                  .query(
+                      Queries.select(where, List.of("s", "o", "g")),
+                      Dataset.EVERYTHING,
+                      transaction);
           // Otherwise a predicate that other engines compute would be refused.
           if (ForeignFeatures.isStored(predicate, OutageGate.checked(query))) {
-            call.run(
-                query,
-                new Decoding(
-                    row ->
-                        quads.accept(
-                            new Quad(
-                                requireNonNull(row[0]),
-                                predicate,
-                                requireNonNull(row[1]),
-                                requireNonNull(row[2])))));
+            call.queries()
+                .run(
+                    query,
+                    new Decoding(
+                        row ->
+                            quads.accept(
+                                new Quad(
+                                    requireNonNull(row[0]),
+                                    predicate,
+                                    requireNonNull(row[1]),
+                                    requireNonNull(row[2])))));
           }
         });
   }

@@ -91,7 +91,7 @@ public final class RunningCalls {
     long arrivedBy = System.nanoTime() - Clock.realNanos(least);
     return calls().stream()
         .filter(call -> call.exchange().arrivalNanos() - arrivedBy <= 0)
-        .flatMap(call -> Stream.ofNullable(call.queried()))
+        .flatMap(call -> Stream.ofNullable(call.queries().queried()))
         .toList();
   }
 

@@ -39,7 +39,7 @@ public final class SlowCalls {
     LOG.info(
         "{} ms, shape {}, client {}, caller {}, waiting {} ms, running {} ms, CPU {} ms, id {}",
         millis,
-        call.shape(),
+        call.queries().shape(),
         call.exchange().client().getHostAddress(),
         call.caller().name(),
         waitingMillis,

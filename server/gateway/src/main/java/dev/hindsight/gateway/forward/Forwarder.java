@@ -16,6 +16,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.CallParser;
 import dev.hindsight.gateway.forward.Forward.Outcome;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.query.Query;
@@ -228,10 +229,10 @@ public final class Forwarder {
       if ((covered && owners.isEmpty())
           || demand.callsService()
           || demand.holdingGroups(groups).length == 0
-          || text.length() >= Call.LONG_TEXT_CHARACTERS) {
+          || text.length() >= CallParser.LONG_TEXT_CHARACTERS) {
         return null;
       }
-      call.name(parsed);
+      call.queries().name(parsed);
       return tryHolders(
           new Forward(
               text,

@@ -133,13 +133,18 @@ public final class HolderService implements Network.Handler {
     }
 
     byte[] answer() {
+      // Its sender should not wait in this gateway's queue just to hear that.
+      if (!backend.copy().isBuilt()) {
+        return reply(Outcome.UNCOVERED).toBytes();
+      }
       enter(Admission.Kind.FORWARDED, () -> {});
       long waitedNanos = waitedNanos();
       deadline.check();
       ParsedQuery parsed = Queries.parse(forward.text());
+      boolean admitted = kind == Forward.Kind.EXPLAIN || admitsEarly(parsed);
       Query query = query(parsed);
       Outcome miss = miss(query);
-      if (miss == null && kind != Forward.Kind.EXPLAIN && waitsFor(query)) {
+      if (miss == null && !admitted && backend.admit(query, this)) {
         query = query(parsed);
         miss = miss(query);
       }
@@ -167,21 +172,33 @@ public final class HolderService implements Network.Handler {
       return answer;
     }
 
-    /** Waits for others' work that it needs, and for its permit. Says whether it had to. */
-    private boolean waitsFor(Query query) {
-      boolean waited = backend.runner().awaitOthers(query);
-      return weigh(query.shape().id(), backend.predictedMicros().applyAsDouble(query)) || waited;
+    /** See {@link Job#hasSlowBacklog}. */
+    private boolean admitsEarly(ParsedQuery parsed) {
+      Catalog known =
+          forward.version() == ReadScope.NEWEST && hasSlowBacklog()
+              ? backend.ledger().latest()
+              : null;
+      Query early = known == null ? null : query(parsed, known);
+      if (early == null || miss(early) != null) {
+        return false;
+      }
+      backend.admit(early, this);
+      return true;
     }
 
     /** On a snapshot begun after the query arrived here, and so after it arrived anywhere. */
     private Query query(ParsedQuery parsed) {
       Catalog catalog = snapshot();
       outdated = !Arrays.equals(stamp.of(catalog), forward.stamp());
+      return query(parsed, backend.catalogAt(forward.version(), catalog, forward.stores()));
+    }
+
+    private Query query(ParsedQuery parsed, Catalog read) {
       return new Query(
           parsed.shape(),
           parsed.parameters(),
           forward.dataset(),
-          backend.catalogAt(forward.version(), catalog, forward.stores()),
+          read,
           forward.stores(),
           deadline,
           forward.baseline(),
@@ -263,7 +280,7 @@ public final class HolderService implements Network.Handler {
     @Override
     public void close() {
       memory.close();
-      endRuns(finished);
+      runs().endRuns(finished);
       super.close();
     }
   }

@@ -385,7 +385,8 @@ public final class Exchange {
           ErrorCode.BAD_REQUEST,
           "this DELETE may have a body, and takes none; if it has none, send it with Content-Length: 0");
     }
-    return text.read(HttpUtil.getContentLength(request, 0L), scratch);
+    // In the loop's queue it would grow too old for a quick refusal.
+    return Fiber.promptly(() -> text.read(HttpUtil.getContentLength(request, 0L), scratch));
   }
 
   /** The charset that the Content-Type names, if any. */

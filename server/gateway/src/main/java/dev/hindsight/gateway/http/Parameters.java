@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Parameters {
   private static final int SHORT_FIELD_BYTES = 128;
+  private static final int USUAL_COUNT = 32;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -162,7 +163,10 @@ public final class Parameters {
   public void forEach(BiConsumer<String, String> action) {
     for (int at = 0; at < namesAndValues.size(); at += 2) {
       action.accept(namesAndValues.get(at), namesAndValues.get(at + 1));
-      Fiber.breathe();
+      // A usual request must not queue for its loop before admission has judged it.
+      if (at >= 2 * USUAL_COUNT) {
+        Fiber.breathe();
+      }
     }
   }
 

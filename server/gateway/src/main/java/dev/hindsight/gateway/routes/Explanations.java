@@ -41,7 +41,9 @@ final class Explanations {
               Lookups.queriesAbout(
                   some,
                   lookup ->
-                      actualOf(learner.explain(call.query(lookup, query.dataset(), null), true))
+                      actualOf(
+                              learner.explain(
+                                  call.queries().query(lookup, query.dataset(), null), true))
                           .forEach((name, more) -> actual.merge(name, more, Explanations::sum))));
       report.put("actual", actual);
     }
@@ -56,12 +58,14 @@ final class Explanations {
     List<?> operations =
         UpdatePlans.explain(
             call,
-            call.parse(text, () -> Queries.parseUpdate(text)).getOperations(),
+            call.parser().parse(text, () -> Queries.parseUpdate(text)).getOperations(),
             where -> {
               Map<String, Object> report = new LinkedHashMap<>();
               if (runs) {
-                call.asStep(
-                    where, () -> report.putAll(learner.explain(OutageGate.checked(where), true)));
+                call.queries()
+                    .asStep(
+                        where,
+                        () -> report.putAll(learner.explain(OutageGate.checked(where), true)));
               } else {
                 report.putAll(learner.explain(where, false));
               }

@@ -277,7 +277,8 @@ final class GraphRoutes {
     boolean runs = exchange.method().equals("GET");
     ParsedQuery all = graph == null ? Lookups.allQuads() : Lookups.allTriples();
     Dataset dataset = graph == null ? Dataset.EVERYTHING : Lookups.only(graph);
-    Query query = runs ? call.admit(all, dataset) : call.query(all, dataset, null);
+    Query query =
+        runs ? call.queries().admit(all, dataset) : call.queries().query(all, dataset, null);
     exchange
         .response()
         .header(Call.VERSION, query.catalog().version())

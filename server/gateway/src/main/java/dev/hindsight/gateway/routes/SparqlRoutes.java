@@ -108,7 +108,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
     FormerWriters.require(call, Route.UPDATE.rightFor(exchange));
     WriteKind.UPDATE.check(exchange);
-    if (call.dataset("default-graph-uri", "named-graph-uri") != null) {
+    if (call.queries().dataset("default-graph-uri", "named-graph-uri") != null) {
       // Ignoring them would let a write that was meant for one graph go to others.
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
@@ -163,13 +163,13 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   }
 
   private static ParsedQuery parse(Call call, QueryText text) {
-    return call.parse(text.text(), () -> Queries.parse(text));
+    return call.parser().parse(text.text(), () -> Queries.parse(text));
   }
 
   private static Dataset datasetOf(Call call, ParsedQuery parsed) {
-    Dataset given = call.dataset("default-graph-uri", "named-graph-uri");
+    Dataset given = call.queries().dataset("default-graph-uri", "named-graph-uri");
     Dataset dataset = given != null ? given : parsed.dataset();
-    call.name(parsed);
+    call.queries().name(parsed);
     new PseudoGraphs(new Lookups(call, null)::hasTriples)
         .check(parsed.shape(), parsed.parameters(), dataset);
     return dataset;
@@ -185,13 +185,15 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
             ? null
             : forwarder.explain(call, text, parsed, dataset, runs);
     Query query =
-        runs && forwarded == null ? call.admit(parsed, dataset) : call.query(parsed, dataset, null);
+        runs && forwarded == null
+            ? call.queries().admit(parsed, dataset)
+            : call.queries().query(parsed, dataset, null);
     label(call, forwarded == null ? query.catalog().version() : forwarded.version());
     Map<String, Object> report =
         forwarded == null
             ? Explanations.of(call, learner, parsed, query, runs)
             : forwarded.explanation();
-    report.put("names", call.parse(text.text(), () -> Queries.namesIn(text)));
+    report.put("names", call.parser().parse(text.text(), () -> Queries.namesIn(text)));
     report.put(
         "served",
         forwarded == null
@@ -203,7 +205,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
   private static void label(Call call, long version) {
     // Another gateway may have taken the snapshot, and does not know when the token expires.
     call.caller().requireUnexpired();
-    call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.shape());
+    call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.queries().shape());
   }
 
   private Answer answer(Call call, QueryText text) {
@@ -211,7 +213,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     Dataset dataset = datasetOf(call, parsed);
     Exchange exchange = call.exchange();
     if (parsed.form() == ParsedQuery.Form.DESCRIBE) {
-      Query query = call.admit(parsed, dataset);
+      Query query = call.queries().admit(parsed, dataset);
       label(call, query.catalog().version());
       return Descriptions.answer(call, parsed, query);
     }
@@ -234,7 +236,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
       label(call, forwarded.version());
       forwarded.passRows(answer, exchange.memory());
     } else {
-      Query query = call.admit(parsed, dataset);
+      Query query = call.queries().admit(parsed, dataset);
       label(call, query.catalog().version());
       call.backend().runner().run(query, answer);
     }

@@ -49,7 +49,7 @@ final class CallContext implements UpdateContext {
   }
 
   static @Nullable Dataset datasetOf(Call call) {
-    return call.dataset("using-graph-uri", "using-named-graph-uri");
+    return call.queries().dataset("using-graph-uri", "using-named-graph-uri");
   }
 
   @Override

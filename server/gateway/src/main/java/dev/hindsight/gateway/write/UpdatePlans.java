@@ -36,7 +36,7 @@ public final class UpdatePlans {
       Modification parts = Modification.of(modify, CallContext.datasetOf(call));
       try (Pending unused = new Pending(call.exchange().memory())) {
         Map<String, Object> plan =
-            explainer.apply(call.query(parts.where(), parts.dataset(), unused));
+            explainer.apply(call.queries().query(parts.where(), parts.dataset(), unused));
         plan.put("names", Queries.namesIn(modify.getWherePattern(), parts.variables()));
         report.put("where", plan);
       }

@@ -5,6 +5,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.CallParser;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.update.ParsedUpdate;
 import dev.hindsight.update.Pending;
@@ -55,7 +56,7 @@ public final class Updates {
 
   /** After a wait for the loop it may be too late to refuse it. A long text is parsed in turn. */
   private void judgeEarly() {
-    if (text.length() < Call.LONG_TEXT_CHARACTERS) {
+    if (text.length() < CallParser.LONG_TEXT_CHARACTERS) {
       early = judge();
     }
   }
@@ -63,7 +64,8 @@ public final class Updates {
   private ParsedUpdate judge() {
     // On a second try it is no rival of its own.
     gate.withdraw(call);
-    ParsedUpdate parsed = call.parse(text, () -> ParsedUpdate.of(text, this::namesDataset));
+    ParsedUpdate parsed =
+        call.parser().parse(text, () -> ParsedUpdate.of(text, this::namesDataset));
     if (!parsed.likelyReads().isEmpty()) {
       call.checkWrite(parsed.likelyReads());
       gate.admit(call, parsed.likelyReads(), call.visibleStores());

@@ -358,16 +358,6 @@ class BriefWorkTest extends Simulation {
     assertThrows(Refusal.class, () -> gate.judgeOld(slow, timeoutNanos));
   }
 
-  /** It has timed too few requests to trust the wait that it foresees. */
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aNewProcessBoundsByNumberTheRequestsThatItReadsLate() {
-    Gate gate = new Gate("requests", Admission.WAIT_SHARE, true);
-    Gate.Outlook brisk = new Gate.Outlook(400, MILLI, 400, MILLI);
-    gate.judge(Gate.Outlook.ofDelay(0), false, timeoutNanos, now);
-    assertThrows(Refusal.class, () -> gate.judgeOld(brisk, timeoutNanos));
-  }
-
   @Test
   void refusalsAreSpacedOnlyWhenTheyFlood() {
     RefusalSpacing spacing = new RefusalSpacing(now);

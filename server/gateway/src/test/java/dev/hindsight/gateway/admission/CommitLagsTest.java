@@ -3,6 +3,7 @@ package dev.hindsight.gateway.admission;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,5 +52,20 @@ class CommitLagsTest extends Simulation {
     offer(1, 100 * MILLI, 0, 30);
     run();
     assertEquals(3000, admitted(100 * MILLI));
+  }
+
+  @Test
+  void writesThatALostStoreHoldsUpSayNothingOfTheirOtherStores() {
+    long sound = 1;
+    long both = 3;
+    for (int write = 0; write < 10; write++) {
+      lags.began(both, 0);
+    }
+    lags.reached(both, false);
+
+    Refusal refusal = new Refusal("too many");
+    assertEquals(0, lags.nanos(sound, 1000));
+    assertEquals(refusal, lags.explain(sound, refusal));
+    assertEquals(1000, lags.nanos(both | 4, 1000));
   }
 }

@@ -9,16 +9,18 @@ import dev.hindsight.wire.Loops;
 import dev.hindsight.wire.RunQueue;
 import dev.hindsight.wire.Share;
 import io.netty.channel.EventLoopGroup;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A light query arrives at a loop whose new heavy queries have not yet computed enough to count as
@@ -26,6 +28,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class HeavyBurstTest {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long HOUR = TimeUnit.HOURS.toNanos(1);
 
   private final EventLoopGroup loops = Loops.create("burst", 1);
   private final LoopResources resources = new LoopResources(loops.next(), new Clients());
@@ -49,12 +52,22 @@ class HeavyBurstTest {
 
   /** As on a new gateway under full load. None has ended, so they seem to cost nothing. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aFloodOfUnknownCostIsNotLetInWithoutBound() {
+    assertFalse(
+        isLetInBehindAFlood(
+            unknown -> resources.judge(unknown, 0, false, HOUR, System.nanoTime())));
+  }
+
+  @Test
+  void norAreThoseOfItThatAreReadLate() {
+    assertFalse(
+        isLetInBehindAFlood(unknown -> resources.judgeOld(unknown, HOUR, System.nanoTime())));
+  }
+
+  private boolean isLetInBehindAFlood(Consumer<Share> judge) {
     Share unknown = new Share(new Client("b"));
     Callable<Boolean> flood =
         () -> {
-          long now = System.nanoTime();
           for (int query = 0; query < 390; query++) {
             var _ =
                 Fiber.start(
@@ -64,14 +77,54 @@ class HeavyBurstTest {
                       return Fiber.await(Fiber.soon(new CompletableFuture<Boolean>()));
                     });
           }
-          return isLetIn(unknown, TimeUnit.HOURS.toNanos(1), now);
+          return passes(() -> judge.accept(unknown));
         };
-    assertFalse(loops.submit(flood).syncUninterruptibly().getNow());
+    return loops.submit(flood).syncUninterruptibly().getNow();
+  }
+
+  /** Two modest queries share a loop that has next to no core. New ones would overtake them. */
+  @Test
+  void aStarvedLoopTakesNoMoreOfAClientUntilItsLateQueriesHaveEnded() throws Exception {
+    AtomicBoolean done = new AtomicBoolean();
+    Supplier<Boolean> starved =
+        () -> {
+          Fiber.join(share);
+          Fiber.endWithin(2 * TIMEOUT_NANOS);
+          while (!done.get()) {
+            LockSupport.parkNanos(10_000_000);
+            Fiber.breathe();
+          }
+          return true;
+        };
+    var queries = List.of(Fiber.start(loops.next(), starved), Fiber.start(loops.next(), starved));
+    try {
+      awaitVerdict(false);
+      assertTrue(isLetInOnLoop(new Share(new Client("b"))));
+    } finally {
+      done.set(true);
+    }
+    queries.forEach(CompletableFuture::join);
+    awaitVerdict(true);
+  }
+
+  private void awaitVerdict(boolean letIn) throws Exception {
+    for (int look = 0; isLetInOnLoop(share) != letIn; look++) {
+      assertTrue(look < 300, letIn ? "it is still refused" : "it is never refused");
+      Thread.sleep(50);
+    }
+  }
+
+  private boolean isLetInOnLoop(Share of) throws Exception {
+    return loops.submit(() -> isLetIn(of, HOUR, System.nanoTime())).get();
   }
 
   private boolean isLetIn(Share of, long timeoutNanos, long now) {
+    return passes(() -> resources.judge(of, 0, false, timeoutNanos, now));
+  }
+
+  private static boolean passes(Runnable judge) {
     try {
-      resources.judge(of, 0, false, timeoutNanos, now);
+      judge.run();
       return true;
     } catch (Refusal _) {
       return false;

@@ -195,6 +195,24 @@ class LongWorkTest extends Simulation {
     assertAllInTime();
   }
 
+  /** Its loop has just met a busy moment of the machine. */
+  @Test
+  void aLoneQueryIsNotGivenUpOnAnEstimate() {
+    burst("shape", 300 * MILLI, 1);
+    timeoutNanos = 1400 * MILLI;
+    after(SLICE, () -> slowdown = 10);
+    after(700 * MILLI, () -> slowdown = 1);
+    burst("shape", 300 * MILLI, 1);
+    assertEquals(0, refused);
+    assertAllInTime();
+  }
+
+  @Test
+  void aRunThatTimedOutDoesNotShowThatItsShapeFits() {
+    costs.weigh("shape", SECOND, client).end(14 * SECOND, false, true);
+    assertFalse(costs.weigh("shape", SECOND, client).isKnownToFit(SECOND, 15 * SECOND));
+  }
+
   @Test
   void steadyOverloadLetsInOnlyWhatEndsInTime() {
     long workNanos = 3 * SECOND / 2;

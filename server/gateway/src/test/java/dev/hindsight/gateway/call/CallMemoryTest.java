@@ -127,17 +127,18 @@ class CallMemoryTest extends OnOneCall {
     CompletableFuture<Boolean> parsedAll = new CompletableFuture<>();
     ask(
         call ->
-            call.parse(
-                text,
-                () -> {
-                  try {
-                    call.deadline().cancel();
-                    var _ = Queries.parse(text, null);
-                    return parsedAll.complete(true);
-                  } finally {
-                    parsedAll.complete(false);
-                  }
-                }));
+            call.parser()
+                .parse(
+                    text,
+                    () -> {
+                      try {
+                        call.deadline().cancel();
+                        var _ = Queries.parse(text, null);
+                        return parsedAll.complete(true);
+                      } finally {
+                        parsedAll.complete(false);
+                      }
+                    }));
     assertFalse(parsedAll.get());
   }
 
@@ -187,7 +188,8 @@ class CallMemoryTest extends OnOneCall {
                     if (parsedBytes[0] > 0) {
                       return held;
                     }
-                    call.parse(text, () -> Queries.parseUpdate("DELETE WHERE" + text.substring(3)));
+                    call.parser()
+                        .parse(text, () -> Queries.parseUpdate("DELETE WHERE" + text.substring(3)));
                     parsedBytes[0] = call.exchange().memory().heldBytes();
                     assertTrue(parsedBytes[0] > 0);
                     throw MemoryAccount.spent();

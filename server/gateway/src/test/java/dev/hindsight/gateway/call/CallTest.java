@@ -32,7 +32,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call's way through admission. */
 class CallTest extends OnOneCall {
@@ -90,10 +89,11 @@ class CallTest extends OnOneCall {
     assertEquals(503, statusWithin("3"));
   }
 
-  /** As on a starved cluster. It is weighed only after its snapshot, when it is too old. */
+  /** As on a starved cluster. After its snapshot it would be too old. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aHeavyQueryIsJudgedWhileYoungThoughItsSnapshotIsSlow() throws Exception {
+    // Loading the classes must not count in its age.
+    ask(call -> admit(call).catalog().version());
     predictedMicros = HEAVY_MICROS;
     ledgerMillis = 1000;
     fill(heavy());
@@ -211,10 +211,10 @@ class CallTest extends OnOneCall {
   @Test
   void onlyLongTextsAreRefusedWhenTooManyWaitForAParser() throws Exception {
     fill(admission.parsers());
-    String text = " ".repeat(Call.LONG_TEXT_CHARACTERS);
+    String text = " ".repeat(CallParser.LONG_TEXT_CHARACTERS);
 
-    assertEquals("parsed", ask(call -> call.parse("", () -> "parsed")));
-    String answer = askYoung(call -> call.parse(text, () -> "parsed"));
+    assertEquals("parsed", ask(call -> call.parser().parse("", () -> "parsed")));
+    String answer = askYoung(call -> call.parser().parse(text, () -> "parsed"));
     assertTrue(answer.contains("too many long texts"), answer);
   }
 
@@ -435,7 +435,8 @@ class CallTest extends OnOneCall {
   void aYoungQueryIsRefusedForACongestedStore() throws Exception {
     congest("drugs");
 
-    String answer = ask(call -> admit(call).congestion().asks("drugs", () -> {}));
+    String answer =
+        ask(call -> admit(call).congestion().asks("drugs", () -> {}, refusal -> refusal));
 
     assertTrue(answer.contains("too many queries for store drugs"), answer);
   }
@@ -447,8 +448,8 @@ class CallTest extends OnOneCall {
         ask(
             call -> {
               Congestion job = admit(call).congestion();
-              job.asks("genes", () -> {});
-              job.asks("genes", () -> {});
+              job.asks("genes", () -> {}, refusal -> refusal);
+              job.asks("genes", () -> {}, refusal -> refusal);
               List<Permits.Permit> others =
                   Stream.generate(() -> admission.store("drugs", loop).overdraw("other", 1))
                       .limit(96)
@@ -464,7 +465,8 @@ class CallTest extends OnOneCall {
                               held.add(admission.store("genes", loop).held());
                             }
                             others.forEach(Permits.Permit::release);
-                          }));
+                          }),
+                  refusal -> refusal);
               return held;
             });
     assertEquals("[1, 0]", answer);
@@ -498,7 +500,10 @@ class CallTest extends OnOneCall {
         ask(
             call -> {
               List<Integer> held = new ArrayList<>();
-              call.asStep(call.query(ASK, ASK.dataset(), null), () -> held.add(heavy().held()));
+              call.queries()
+                  .asStep(
+                      call.queries().query(ASK, ASK.dataset(), null),
+                      () -> held.add(heavy().held()));
               held.add(heavy().held());
               return held;
             }));

@@ -59,6 +59,7 @@ abstract class OnOneCall {
                 (_, method, _) ->
                     switch (method.getName()) {
                       case "snapshot", "snapshotUnlessBehind" -> snapshot();
+                      case "latest" -> Catalog.of(Layout.EMPTY);
                       case "isBehind" -> false;
                       default -> null;
                     });
@@ -125,7 +126,7 @@ abstract class OnOneCall {
   }
 
   static Query admit(Call call) {
-    return call.admit(ASK, ASK.dataset());
+    return call.queries().admit(ASK, ASK.dataset());
   }
 
   /** A stalled machine may make a request too old to refuse. */

@@ -1,0 +1,68 @@
+package dev.hindsight.gateway.call;
+
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.sparql.ParseMeter;
+import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/** Parses a call's texts, within its memory and its deadline. */
+public final class CallParser {
+  /** Parsing a text longer than this would hold up the event loop. */
+  public static final int LONG_TEXT_CHARACTERS = 8 << 10;
+
+  private final Call call;
+  private final List<MemoryAccount.Holding> parses = new ArrayList<>(1);
+
+  CallParser(Call call) {
+    this.call = call;
+  }
+
+  /** Runs a parser. What it builds is charged until the request ends. */
+  public <T> T parse(String source, Supplier<T> parser) {
+    MemoryAccount.Holding parsed = call.exchange().memory().hold();
+    parses.add(parsed);
+    try {
+      LongConsumer meter = parsed::add;
+      LongConsumer untilDeadline =
+          source.length() < LONG_TEXT_CHARACTERS
+              ? meter
+              : meter.andThen(_ -> call.deadline().check());
+      return runParser(source, () -> ParseMeter.during(untilDeadline, parser));
+    } catch (HindsightException failure) {
+      parsed.close();
+      throw failure;
+    }
+  }
+
+  /** Here if its text is short, and otherwise on another thread. */
+  private <T> T runParser(String source, Supplier<T> parser) {
+    return source.length() < LONG_TEXT_CHARACTERS
+        ? parser.get()
+        : call.job()
+            .with(
+                call.backend().admission().parsers(),
+                () ->
+                    Fiber.await(
+                        CompletableFuture.supplyAsync(
+                            () -> {
+                              call.deadline().check();
+                              return parser.get();
+                            },
+                            call.backend().parsers())));
+  }
+
+  /** Returns what ends the charge for all that is parsed from now on. */
+  Runnable mark() {
+    int before = parses.size();
+    return () -> {
+      while (parses.size() > before) {
+        parses.removeLast().close();
+      }
+    };
+  }
+}

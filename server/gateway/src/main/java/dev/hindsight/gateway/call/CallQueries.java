@@ -1,0 +1,136 @@
+package dev.hindsight.gateway.call;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.PseudoGraphs;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.ServingCopy;
+import dev.hindsight.query.Transaction;
+import dev.hindsight.rdf.TermRules;
+import dev.hindsight.sparql.ParsedQuery;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a call's queries, as its caller may run them, and takes them through admission. */
+public final class CallQueries {
+  private final Call call;
+  private volatile String shape = "";
+  private volatile @Nullable Catalog queried;
+
+  CallQueries(Call call) {
+    this.call = call;
+  }
+
+  /** Runs a query that is one step of the call, as a heavy one if it belongs with those. */
+  void run(Query query, ResultSink sink) {
+    asStep(query, () -> call.backend().runner().run(query, sink));
+  }
+
+  /** The same for other work that runs the query. */
+  public void asStep(Query query, Runnable work) {
+    boolean finished = false;
+    try {
+      call.job()
+          .runs()
+          .weigh(query.shape().id(), call.backend().predictedMicros().applyAsDouble(query));
+      work.run();
+      finished = true;
+    } finally {
+      call.job().runs().ran(finished);
+    }
+  }
+
+  /**
+   * A call's first query, once it may run. If it had to wait it takes a new snapshot, since
+   * replicas keep old ones only for a while.
+   */
+  public Query admit(ParsedQuery parsed, Dataset dataset) {
+    boolean admitted = admitsEarly(parsed, dataset);
+    Query query = query(parsed, dataset, null);
+    if (admitted || !call.backend().admit(query, call.job())) {
+      return query;
+    }
+    call.renewCatalog();
+    return query(parsed, dataset, null);
+  }
+
+  /** See {@link CallJob#hasSlowBacklog}. */
+  private boolean admitsEarly(ParsedQuery parsed, Dataset dataset) {
+    Catalog known = call.job().hasSlowBacklog() ? call.backend().ledger().latest() : null;
+    if (known == null || !call.scope().equals(ReadScope.WHOLE)) {
+      return false;
+    }
+    name(parsed);
+    call.backend().admit(query(parsed, dataset, null, known, call.visibleStores()), call.job());
+    return true;
+  }
+
+  /** Notes the shape of the call's first query. */
+  public void name(ParsedQuery parsed) {
+    if (shape.isEmpty()) {
+      shape = parsed.shape().id();
+    }
+  }
+
+  /** The query as this caller may run it, on this call's snapshot. */
+  public Query query(ParsedQuery parsed, Dataset dataset, @Nullable Transaction transaction) {
+    name(parsed);
+    long stores = call.readStores();
+    Catalog read = call.readCatalog();
+    queried = read;
+    return query(parsed, dataset, transaction, read, stores);
+  }
+
+  private Query query(
+      ParsedQuery parsed,
+      Dataset dataset,
+      @Nullable Transaction transaction,
+      Catalog read,
+      long stores) {
+    return new Query(
+        parsed.shape(),
+        parsed.parameters(),
+        dataset,
+        read,
+        stores,
+        call.deadline(),
+        call.parameters().chooses("planner", "learned", "baseline"),
+        !call.parameters().chooses("cache", "on", "off") && transaction == null,
+        transaction,
+        null,
+        call.parameters().chooses("copies", "on", "off") || transaction != null
+            ? ServingCopy.NONE
+            : call.backend().copy(),
+        call.job());
+  }
+
+  /** The snapshot of its latest query, if it has made one. Any thread may ask. */
+  @Nullable Catalog queried() {
+    return queried;
+  }
+
+  /** The dataset that two parameters name, or null if neither is given. */
+  public @Nullable Dataset dataset(String defaultParameter, String namedParameter) {
+    List<Term> defaults = graphs(defaultParameter);
+    List<Term> named = graphs(namedParameter);
+    return defaults.isEmpty() && named.isEmpty() ? null : new Dataset(defaults, named);
+  }
+
+  private List<Term> graphs(String parameter) {
+    List<String> values = call.parameters().all(parameter);
+    // Forms send the field even when it was left blank, and rdflib when no graph was named.
+    return values.isEmpty()
+        ? List.of()
+        : values.stream()
+            .filter(iri -> !iri.isEmpty() && !iri.equals(PseudoGraphs.RDFLIB_DEFAULT))
+            .distinct()
+            .map(TermRules::iri)
+            .toList();
+  }
+
+  public String shape() {
+    return shape;
+  }
+}
