@@ -91,6 +91,34 @@ class WideQueriesTest {
     }
   }
 
+  @Test
+  void aThousandPathsStartFromTheValueThatTheyAreGiven(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      stores.insert(0, IntStream.range(0, 50).mapToObj(i -> edge(i, i)).toList());
+      String text =
+          "SELECT * { VALUES ?s { <urn:s1> } " + repeated(1000, "?s <urn:p>* ?s", " . ") + "}";
+      List<RunStats> stats = new ArrayList<>();
+
+      assertEquals(1, stores.select(new QueryEngine(stores, Endpoints.NONE), text, stats).size());
+      assertTrue(stats.getFirst().work().keys() < 10_000, stats.getFirst().work().toString());
+    }
+  }
+
+  @Test
+  void hundredsOfFilteredPatternsProbeACopyAFewTimesForEachRow(@TempDir Path folder) {
+    try (TestFederation stores = new TestFederation(folder, 1)) {
+      stores.insert(0, IntStream.range(0, 200).mapToObj(i -> edge(i, i + 1)).toList());
+      String text = "SELECT ?s {" + repeated(450, "?s <urn:p> ?o# FILTER(?o# != ?s)", " ") + "}";
+      Query query = stores.query(Queries.parse(text, null)).on(stores.copy(Coverage.ALL));
+      List<RunStats> stats = new ArrayList<>();
+
+      assertEquals(
+          200, stores.select(new QueryEngine(stores, Endpoints.NONE), query, stats).size());
+      assertTrue(
+          stats.getFirst().work().probes() < 5 * 450 * 200, stats.getFirst().work().toString());
+    }
+  }
+
   private static Quad edge(int from, int to) {
     return new Quad(
         Term.iri("urn:s" + from), Term.iri("urn:p"), Term.iri("urn:s" + to), Term.iri("urn:g"));

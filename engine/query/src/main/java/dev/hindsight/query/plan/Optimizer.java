@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -353,7 +354,30 @@ public final class Optimizer {
     }
     List<Option> worthCosting =
         eager != null ? List.of(eager) : anchored.isEmpty() ? legal : anchored;
-    return worthCosting.subList(
-        0, Math.min(worthCosting.size(), MOST_MOVES_PER_BLOCK / plan.block().items().size()));
+    int most = MOST_MOVES_PER_BLOCK / plan.block().items().size();
+    return worthCosting.size() <= most ? worthCosting : likeliest(plan, worthCosting, most);
+  }
+
+  /** Items that join what is bound come first, and those that start from everywhere last. */
+  private static List<Option> likeliest(Partial plan, List<Option> options, int most) {
+    List<Option> joining = new ArrayList<>();
+    List<Option> others = new ArrayList<>();
+    List<Option> scans = new ArrayList<>();
+    for (int at = 0; at < options.size() && joining.size() < most; at++) {
+      Option option = options.get(at);
+      Item item = plan.block().items().get(option.position);
+      if (item.variables().mentioned().meets(plan.flow().possible())) {
+        joining.add(option);
+      } else {
+        (hasOpenEnds(item) ? scans : others).add(option);
+      }
+    }
+    return Stream.of(joining, others, scans).flatMap(List::stream).limit(most).toList();
+  }
+
+  private static boolean hasOpenEnds(Item item) {
+    return item.operation() instanceof Pattern(Operand.Variable _, _, Operand.Variable _, _)
+        || (item.operation() instanceof Operation.Walk walk
+            && !Walks.hasBoundEnd(walk, Slots.NONE));
   }
 }
