@@ -1,6 +1,8 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.FirstEra;
+import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
@@ -44,6 +46,23 @@ record Disposal(Surroundings world, Catalog catalog, Shard shard, @Nullable Prov
                     ? world.ledger().snapshot().thenApply(this::agreesWith)
                     : CompletableFuture.completedFuture(false))
         .exceptionally(_ -> false);
+  }
+
+  /** See {@link LostCommits}. It blocks. */
+  boolean holdsLostCommits(ShardFolder folder) {
+    History history = catalog.history();
+    if (shard.isDropped()
+        || found == null
+        || found.mirror()
+        || history.eras().size() == 1
+        || folder.firstEra() == FirstEra.UNKNOWN) {
+      return false;
+    }
+    // The shard may have run on after the catalog was read.
+    long commit = folder.lastCommit();
+    return (commit <= catalog.version() && commit > catalog.lastCommit(shard.id()))
+        || new LostCommits(shard, history, folder.links())
+            .differFrom(new PeerFiles(world.network()));
   }
 
   private boolean agreesWith(Catalog later) {

@@ -228,8 +228,8 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
   }
 
   /**
-   * The folders of its live shards that were set aside although no forced start has left them
-   * behind.
+   * The folders of its live shards, and of those that they were split from, that were set aside
+   * although no forced start has left them behind.
    */
   List<FoundReplica> setAsideInThisHistory() {
     return replicas().stream()
@@ -238,11 +238,15 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
             replica ->
                 replica.provenance() != null
                     && replica.provenance().history() == present.catalog().history().name())
-        .filter(
-            replica ->
-                present.shards().stream()
-                    .anyMatch(shard -> replica.isOf(present.layout(), shard.id())))
+        .filter(this::hasHeirs)
         .toList();
+  }
+
+  private boolean hasHeirs(FoundReplica replica) {
+    Layout layout = present.layout();
+    return replica.isOf(layout, replica.shard())
+        && layout.heirsOf(layout.shard(replica.shard())).stream()
+            .anyMatch(present.shards()::contains);
   }
 
   /** Replays the logs that have fenced it, and gives them with the furthest last. It blocks. */

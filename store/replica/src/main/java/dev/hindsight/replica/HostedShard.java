@@ -7,10 +7,8 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
-import dev.hindsight.ledger.log.Position;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -217,17 +215,17 @@ final class HostedShard {
     History history = granted.history();
     long firstEra = folders.of(shard).firstEra();
     boolean isOwn = firstEra != FirstEra.UNKNOWN && firstEra == history.firstEra();
-    boolean diverged = hasDiverged(placed, history, isOwn);
     boolean ahead = folders.lastCommit(shard) > granted.lastCommit();
+    // The parts of a split shard have gone on from its last commit.
+    boolean diverged =
+        (ahead && isOwn && placed.retired() && !placed.isDropped())
+            || hasDiverged(placed, history, isOwn);
     // Only a cold start can lose a commit. Without one, some file is not this folder's own.
     boolean mayHaveLost = history.eras().size() > 1;
     boolean fences =
         (diverged || ahead) && isOwn && mayHaveLost && !hasFenced && !placed.isDropped();
-    if (fences
-        && unlessStopped(
-                world.ledger().submit(new Command.Fence(placed.store(), Position.NONE, false)))
-            instanceof Outcome.Refused refused) {
-      throw new HindsightException(ErrorCode.NOT_READY, refused.message());
+    if (fences) {
+      unlessStopped(LostCommits.fence(world.ledger(), placed));
     }
     if (diverged || (ahead && isOwn && (hasFenced || !mayHaveLost))) {
       folders.setAside(shard);

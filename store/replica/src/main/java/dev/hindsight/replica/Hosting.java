@@ -243,6 +243,7 @@ final class Hosting implements AutoCloseable {
     for (Shard shard : closed.isDone() ? List.<Shard>of() : unwanted(catalog.layout())) {
       if (!isHere(shard)) {
         stop(shard.id());
+        fenceForLostCommits(shard, catalog);
       }
       if (handOver(shard, catalog)) {
         stop(shard.id());
@@ -250,6 +251,16 @@ final class Hosting implements AutoCloseable {
           dispose(shard, catalog);
         }
       }
+    }
+  }
+
+  /** A shard that is still here makes this check as it opens. */
+  private void fenceForLostCommits(Shard shard, Catalog catalog) throws IOException {
+    ShardFolder folder = folders.of(shard.id());
+    if (hasHistory(shard, catalog)
+        && new Disposal(world, catalog, shard, folder.provenance()).holdsLostCommits(folder)) {
+      Fiber.await(LostCommits.fence(world.ledger(), shard));
+      unlessClosed(() -> folders.setAside(shard.id()));
     }
   }
 

@@ -2,11 +2,18 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
+import dev.hindsight.ledger.log.Position;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds out whether a folder of the ledger's own history has commits whose versions the ledger has
@@ -18,6 +25,19 @@ import java.util.Set;
 record LostCommits(Shard shard, History history, List<Link> own) {
   /** Each costs a call to every voter. */
   private static final int MOST_SAMPLES = 4;
+
+  /** Such commits may have been acknowledged, so their store stops until it is salvaged. */
+  static CompletableFuture<?> fence(LedgerClient ledger, Shard shard) {
+    return ledger
+        .submit(new Command.Fence(shard.store(), Position.NONE, false))
+        .thenApply(
+            outcome -> {
+              if (outcome instanceof Outcome.Refused refused) {
+                throw new HindsightException(ErrorCode.NOT_READY, refused.message());
+              }
+              return outcome;
+            });
+  }
 
   /** Compares them with those that the ledger still lists, from the first that it has. */
   boolean differFrom(ShardCommits known) {

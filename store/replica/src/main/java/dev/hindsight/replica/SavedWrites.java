@@ -86,30 +86,36 @@ public final class SavedWrites {
       Folders.create(work);
       ShardReplay leaving = ShardReplay.ofFolder(network, folder, fenced, scratch);
       ShardReplay.Result own = leaving.exportTo(work, Long.MAX_VALUE);
-      ShardReplay staying =
-          new ShardReplay(
-              network, present, present.layout().shard(folder.shard()), fenced, scratch);
-      ShardReplay.Result before = staying.exportTo(work, Long.MAX_VALUE);
+      Shard shard = present.layout().shard(folder.shard());
+      ShardReplay staying = new ShardReplay(network, present, shard, fenced, scratch);
+      staying.exportTo(work, Long.MAX_VALUE);
       if (leaving.shares(folder.lastCommit(), staying)) {
         return;
       }
-      long shared = leaving.partsFrom(staying).orElse(-1);
-      for (ShardReplay side : List.of(leaving, staying)) {
-        if (shared >= 0 && before.reached() != shared) {
-          ShardReplay.Result common = side.exportTo(work, shared);
-          before = common.reached() == shared ? common : before;
-        }
-      }
+      Optional<List<Path>> common =
+          commonContent(leaving, staying, leaving.partsFrom(staying).orElse(-1));
       save(
           "version-%d-of-shard-%d-on-%s"
               .formatted(folder.lastCommit(), folder.shard(), folder.files().node()),
           folder.lastCommit(),
           new Content(own.segment().stream().toList(), own.reached() == folder.lastCommit()),
-          before.segment().stream().toList(),
-          before.reached() == shared);
+          common.isPresent() ? common.get() : presentContent(shard),
+          common.isPresent());
     } finally {
       Folders.delete(work);
     }
+  }
+
+  /** What the shard, or else the parts that it was split into, hold now. */
+  private List<Path> presentContent(Shard shard) throws IOException {
+    List<Path> segments = new ArrayList<>();
+    for (Shard heir : fenced.present().layout().heirsOf(shard)) {
+      new ShardReplay(network, fenced.present(), heir, fenced, work.resolve("replay"))
+          .exportTo(work, Long.MAX_VALUE)
+          .segment()
+          .ifPresent(segments::add);
+    }
+    return segments;
   }
 
   /**
@@ -160,6 +166,18 @@ public final class SavedWrites {
         if (content.whole) {
           return Optional.of(content.segments);
         }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** The same for one shard, whose last shared commit is -1 if it is not known. */
+  private Optional<List<Path>> commonContent(ShardReplay one, ShardReplay other, long shared)
+      throws IOException {
+    for (ShardReplay side : shared < 0 ? List.<ShardReplay>of() : List.of(one, other)) {
+      ShardReplay.Result common = side.exportTo(work, shared);
+      if (common.reached() == shared) {
+        return Optional.of(common.segment().stream().toList());
       }
     }
     return Optional.empty();

@@ -146,10 +146,16 @@ final class ShardReplay {
     return commit == branch.lastCommit(shard.id()) || (next != null && next.version() > version);
   }
 
-  /** After both have exported: the first commit that they follow with different writes. */
+  /**
+   * After both have exported: the first commit that they follow with different writes, or at which
+   * only the other ends, as a shard that was split does.
+   */
   OptionalLong partsFrom(ShardReplay other) {
     return links.values().stream()
-        .filter(link -> !other.links.getOrDefault(link.previous(), link).equals(link))
+        .filter(
+            link ->
+                link.previous() == branch.lastCommit(shard.id())
+                    || !other.links.getOrDefault(link.previous(), link).equals(link))
         .mapToLong(Link::previous)
         .min();
   }

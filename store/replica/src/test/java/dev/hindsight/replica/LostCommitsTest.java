@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Every disk but that of replica d is put back to before a write, and the cluster starts while d is
@@ -150,6 +151,42 @@ class LostCommitsTest {
     }
 
     bringBack(how);
+
+    assertIsSavedAsAPatch();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOnceItsShardHasBeenSplit(boolean writtenBefore) throws IOException {
+    while (writtenBefore && cluster.catalog().lastCommit(1) <= lostVersion) {
+      written.addAll(write());
+    }
+    cluster.ledger.amend(new LayoutChange.SplitShard(1)).join();
+    written.addAll(write());
+    bringBack(Return.RESTARTED);
+
+    assertIsSavedAsAPatch();
+  }
+
+  @Test
+  void norIsItsFolderDeletedOnceItsShardHasMoved() throws IOException {
+    while (cluster.catalog().lastCommit(1) <= lostVersion) {
+      written.addAll(write());
+    }
+    await(
+        () ->
+            cluster
+                .ledger
+                .amend(new LayoutChange.DropNode(1, "d"))
+                .handle((_, failure) -> failure == null)
+                .join());
+
+    bringBack(Return.RESTARTED);
+
+    assertIsSavedAsAPatch();
+  }
+
+  private void assertIsSavedAsAPatch() throws IOException {
     await(() -> Files.exists(folder.resolve("d/aside/shard-1.1")));
     Salvage salvage = cluster.salvage("left");
     salvage.export();
@@ -162,6 +199,6 @@ class LostCommitsTest {
     salvage.discard();
 
     cluster.awaitReady();
-    assertEquals(written, cluster.content("d"));
+    assertEquals(written, cluster.content(cluster.catalog().layout().shard(1).nodes().getLast()));
   }
 }
