@@ -1,9 +1,11 @@
-# A forced start does not ask an added gateway what it has seen
+# A forced start did not ask an added gateway what it had seen
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of the changes to the ledger.
 - **How it showed.** A store answered without a write that a gateway from `add-gateway` had acknowledged, although that gateway was running.
-- **Cause.** A member takes the gateways from its own `cluster.json`.
-- **What was tried.** Members also asked each node that a heard log locates and gives no shard. The case then held on real processes, but all of `RebuildTokensTest` failed, probably since nodes that never started were awaited as gateways. It was taken back. Gateways should introduce themselves, as replicas do.
-- **Test.** `HighWaterScenesTest.norIfTheGatewayWasAddedLater`, expected to fail.
+- **Cause.** A member took the gateways from its own `cluster.json`.
+- **Fix.** [Gateways register](../high-water-marks.md) in the ledger's log, which members and keepers hold. For a log from before that, they also introduce themselves while the ledger is down.
+- **Tried first.** Asking each node that a log locates and gives no shard. That broke `RebuildTokensTest`, and was taken back.
+- **Elsewhere.** A gateway that came late to an outdated ledger took over its lower mark, and one that lost power forgot its last 0.2 s. A mark now only rises, and is synced before a write is acknowledged.
+- **Tests.** `HighWaterScenesTest.norIfTheGatewayWasAddedLater` and the next, and `GatewayWitnessTest`.

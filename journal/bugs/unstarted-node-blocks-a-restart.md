@@ -1,9 +1,10 @@
-# A node that was added and never started holds up a restart
+# A node that was added and never started held up a restart
 
-Status: open
+Status: fixed
 
 - **Found by** a tester of the operator's tools.
-- **How it shows.** The ledger waits for "node-4, where store a may have moved". Starting that node on an empty folder, or taking it out of the members' `cluster.json`, ends the wait and forces nothing.
-- **What is fixed.** A restart of the ledger alone. If keepers that have not restarted make a quorum, no later entry can have settled.
-- **Why the rest stays.** Take a run in which the node does start, the store is drained onto it and written to, and the other machines are then put back while it is down. Every running node has the same bytes as after a plain power cut, and a start would lose acknowledged writes.
-- **Tests.** `RestartScenesTest.aNodeThatWasNeverStartedIsNotWaitedForWhileTheStoresRunOn`. `norAfterAPowerCut` is expected to fail.
+- **How it showed.** After a full stop, the ledger waited for "node-4, where store a may have moved".
+- **Cause.** Members and keepers cannot tell that from a run in which the store did move there, and their disks were put back.
+- **Fix.** Gateways can. The node is not waited for if the log has its address, most members have their logs, and [every gateway vouches](../high-water-marks.md). Nor is it if keepers that have not restarted make a quorum.
+- **Cost.** If the members, most former keepers and every gateway are all put back to between `add-node` and the drain, the start no longer waits. That case now falls under [this open bug](cluster-put-back-to-before-a-drain.md).
+- **Tests.** `RestartScenesTest.norAfterAPowerCut` and the next.

@@ -1,10 +1,13 @@
 package dev.hindsight.core;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -21,10 +24,25 @@ public record SealedFile(String marker, int format) {
 
   /** With a bound on the content's size, a large file takes no more memory than that. */
   public void write(Path file, int expectedBytes, Consumer<Encoder> content) throws IOException {
+    Encoder out = frame(expectedBytes, content);
+    DurableFiles.write(file, out.array(), out.size());
+  }
+
+  /**
+   * Replaces a file's content in place, with one sync and no change of its metadata. The file must
+   * keep its length, and fit in one sector so that no crash tears it.
+   */
+  public void overwrite(Path file, Consumer<Encoder> content) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(frame(0, content).toBytes()), 0);
+      channel.force(false);
+    }
+  }
+
+  private Encoder frame(int expectedBytes, Consumer<Encoder> content) {
     Encoder out = new Encoder(expectedBytes + FRAME_BYTES).string(marker).number(format);
     content.accept(out);
-    out.fixed(checksum(out.array(), out.size()));
-    DurableFiles.write(file, out.array(), out.size());
+    return out.fixed(checksum(out.array(), out.size()));
   }
 
   /**

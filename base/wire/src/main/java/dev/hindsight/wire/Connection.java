@@ -36,7 +36,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Outbox outbox;
   private boolean greeted;
   private boolean closed;
-  private boolean refused;
   private boolean unanswered;
   private int silentTicks;
   private int toldLevel;
@@ -75,16 +74,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             early.forEach(outbox::send);
             early.clear();
           } else {
-            refused =
-                String.valueOf(connecting.cause().getMessage()).contains("Connection refused");
             close("cannot connect to " + address);
           }
         });
-  }
-
-  /** Whether its host said that nothing listens at the address. */
-  boolean wasRefused() {
-    return refused;
   }
 
   Address address() {

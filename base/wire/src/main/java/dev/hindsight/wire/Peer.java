@@ -25,7 +25,6 @@ final class Peer {
   private long backOffNanos;
   private long redialAtNanos = System.nanoTime();
   private String lastFailure = "";
-  private boolean refused;
   private boolean wasSilent;
 
   Peer(Switchboard board, String name) {
@@ -79,7 +78,6 @@ final class Peer {
     if (System.nanoTime() - redialAtNanos < 0) {
       return null;
     }
-    refused = false;
     NettyNetwork network = board.network();
     Address address = network.addressOf(name);
     if (address == null) {
@@ -105,7 +103,6 @@ final class Peer {
   void lost(Connection closed, String reason) {
     connection = null;
     lastFailure = reason;
-    refused = closed.wasRefused();
     wasSilent = closed.isSilent();
     backOffNanos =
         closed.wasGreeted()
@@ -154,9 +151,6 @@ final class Peer {
   }
 
   private HindsightException unreachable(String reason) {
-    return new HindsightException(
-        ErrorCode.NODE_UNREACHABLE,
-        name + " is unreachable: " + reason,
-        refused ? new ConnectionRefused() : null);
+    return new HindsightException(ErrorCode.NODE_UNREACHABLE, name + " is unreachable: " + reason);
   }
 }

@@ -3,6 +3,7 @@ package dev.hindsight.node;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the ledger for the addresses of nodes that were added or moved after this one's start.
- * While the ledger is down, a replica node gives the members its own, since they may have lost that
- * with their log.
+ * While the ledger is down, a replica node or gateway gives the members its own, since they may
+ * have lost that with their log.
  */
 final class AddressWatch implements AutoCloseable {
   private static final long WAIT_MILLIS = 30_000;
@@ -83,10 +84,17 @@ final class AddressWatch implements AutoCloseable {
 
   private void introduce() {
     if (self.has(Role.REPLICA)) {
-      members.forEach(
-          member ->
-              network.call(member, Service.NODE, NodeControl.introducing(self), RETRY_MILLIS));
+      introduce(NodeControl.Request.INTRODUCE);
     }
+    if (self.has(Role.GATEWAY) && network.level() >= Release.SECOND_LEVEL) {
+      introduce(NodeControl.Request.INTRODUCE_GATEWAY);
+    }
+  }
+
+  private void introduce(NodeControl.Request kind) {
+    members.forEach(
+        member ->
+            network.call(member, Service.NODE, NodeControl.introducing(self, kind), RETRY_MILLIS));
   }
 
   private void learn(Layout layout) {

@@ -12,8 +12,10 @@ import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.GatewayWitness;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.protocol.Safeguards;
+import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.node.config.ClusterConfig;
@@ -54,9 +56,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -100,7 +102,7 @@ public final class Node {
 
   private Supplier<List<ShardStatus>> shards = List::of;
   private Supplier<Map<Integer, Long>> reads = Map::of;
-  private BiConsumer<String, String> meet = (_, _) -> {};
+  private NodeControl.Introductions meet = (_, _, _) -> {};
   private @Nullable Gateway gateway;
   private volatile @Nullable String rootHash;
 
@@ -153,13 +155,9 @@ public final class Node {
     gate.keepNoted();
     Address own = Address.parse(self.address());
     network.listen(own instanceof Address.Tcp tcp ? local(tcp) : own);
-    LedgerClient ledger =
-        keep(RemoteLedger.connect(network, config.namesWith(Role.LEDGER), config.relaysOf(self)));
+    LedgerClient ledger = connectLedger(data, network, venue);
     if (self.has(Role.LEDGER)) {
       startLedger(folder.of(Role.LEDGER), network, venue);
-    }
-    if (self.has(Role.GATEWAY) && venue != Venue.STAGE) {
-      network.serve(Service.HIGH_WATER, keep(new HighWaterFile(data, network, ledger)));
     }
     if (self.has(Role.RELAY)) {
       Relay.start(network, config.namesWith(Role.LEDGER), config.namesWith(Role.RELAY).size());
@@ -239,12 +237,34 @@ public final class Node {
         listenHost != null ? listenHost : named ? "0.0.0.0" : known.host(), known.port());
   }
 
+  private LedgerClient connectLedger(Path data, NettyNetwork network, Venue venue)
+      throws IOException {
+    List<String> members = config.namesWith(Role.LEDGER);
+    if (!self.has(Role.GATEWAY) || venue == Venue.STAGE) {
+      return keep(RemoteLedger.connect(network, members, config.relaysOf(self)));
+    }
+    GatewayWitness witness =
+        keep(
+            new GatewayWitness(
+                data.resolve("high-water"),
+                network,
+                new Scheduler.Loop(network.loops().next()),
+                keep(
+                    Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().name("high-water").daemon().factory()))));
+    LedgerClient ledger =
+        keep(RemoteLedger.connect(network, members, config.relaysOf(self), witness));
+    network.serve(Service.HIGH_WATER, witness);
+    witness.follow(ledger);
+    return ledger;
+  }
+
   private void startLedger(Path folder, NettyNetwork network, Venue venue) {
+    CopyOnWriteArrayList<String> gateways =
+        new CopyOnWriteArrayList<>(config.namesWith(Role.GATEWAY));
     // A local cluster has one locked folder for each name, so it cannot have a second ledger.
     Safeguards safeguards =
-        new Safeguards(
-            config.namesWith(Role.GATEWAY),
-            venue == Venue.OWN_MACHINE ? Safeguards.USUAL_LEASE_MILLIS : 0);
+        new Safeguards(gateways, venue == Venue.OWN_MACHINE ? Safeguards.USUAL_LEASE_MILLIS : 0);
     CopyOnWriteArrayList<String> replicaNodes =
         new CopyOnWriteArrayList<>(config.namesWith(Role.REPLICA));
     LedgerServer member =
@@ -259,8 +279,9 @@ public final class Node {
                 layouts -> AddressWatch.beforeColdStart(layouts, self, network),
                 safeguards));
     meet =
-        (node, address) -> {
-          if (!member.isServing() && replicaNodes.addIfAbsent(node)) {
+        (role, node, address) -> {
+          if (!member.isServing()
+              && (role == Role.GATEWAY ? gateways : replicaNodes).addIfAbsent(node)) {
             AddressWatch.locate(Map.of(node, address), self, network);
           }
         };

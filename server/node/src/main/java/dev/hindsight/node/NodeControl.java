@@ -13,7 +13,6 @@ import dev.hindsight.wire.Service;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -32,11 +31,18 @@ public final class NodeControl implements Network.Handler {
     /** Tells a ledger member of a replica node, which its configuration may be too old to list. */
     INTRODUCE,
     /** Gives its {@link Release}. */
-    RELEASE;
+    RELEASE,
+    /** From level 2. As {@link #INTRODUCE}, for a gateway. */
+    INTRODUCE_GATEWAY;
 
     public byte[] encode() {
       return new Encoder().number(ordinal()).toBytes();
     }
+  }
+
+  /** Hears of nodes that introduce themselves. */
+  interface Introductions {
+    void meet(Role role, String node, String address);
   }
 
   private static final long AUDIT_TIMEOUT_MILLIS = 3_000;
@@ -45,13 +51,13 @@ public final class NodeControl implements Network.Handler {
   private final Consumer<Map<String, Object>> audit;
 
   private final Supplier<String> rootHash;
-  private final BiConsumer<String, String> meet;
+  private final Introductions meet;
 
   NodeControl(
       Supplier<NodeReport> report,
       Supplier<String> rootHash,
       Consumer<Map<String, Object>> audit,
-      BiConsumer<String, String> meet) {
+      Introductions meet) {
     this.meet = meet;
     this.report = report;
     this.rootHash = rootHash;
@@ -81,9 +87,9 @@ public final class NodeControl implements Network.Handler {
         "event", "cluster", "caller", "operator " + user, "request", command, "result", result);
   }
 
-  static byte[] introducing(NodeConfig node) {
+  static byte[] introducing(NodeConfig node, Request kind) {
     return new Encoder()
-        .number(Request.INTRODUCE.ordinal())
+        .number(kind.ordinal())
         .string(node.name())
         .string(node.address())
         .toBytes();
@@ -100,7 +106,8 @@ public final class NodeControl implements Network.Handler {
       case RELEASE -> {
         return CompletableFuture.completedFuture(Release.OWN.encode(new Encoder()).toBytes());
       }
-      case INTRODUCE -> meet.accept(in.string(), in.string());
+      case INTRODUCE -> meet.meet(Role.REPLICA, in.string(), in.string());
+      case INTRODUCE_GATEWAY -> meet.meet(Role.GATEWAY, in.string(), in.string());
       case EXIT -> Thread.ofPlatform().start(() -> System.exit(0));
       case AUDIT -> audit.accept(auditLine(in.string(), in.string(), in.string()));
     }

@@ -124,6 +124,9 @@ public sealed interface Command {
   /** From level 2. Takes over a backup's expired keys, so that their repeats are refused. */
   record Expire(byte[] hashes) implements Command {}
 
+  /** From level 2. Lists a gateway among those that cold starts and leases go by. */
+  record Register(String gateway) implements Command {}
+
   /**
    * An operator's decision on a fenced store. Gives {@link Outcome.Committed} or a refusal.
    *

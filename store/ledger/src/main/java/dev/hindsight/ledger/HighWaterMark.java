@@ -35,10 +35,10 @@ public record HighWaterMark(long firstEra, long history, long era, long version)
   }
 
   public Encoder encode(Encoder out) {
-    return out.number(firstEra).number(history).number(era).number(version);
+    return out.fixed(firstEra).fixed(history).fixed(era).fixed(version);
   }
 
   public static HighWaterMark decode(Decoder in) {
-    return new HighWaterMark(in.number(), in.number(), in.number(), in.number());
+    return new HighWaterMark(in.fixed(), in.fixed(), in.fixed(), in.fixed());
   }
 }

@@ -31,15 +31,6 @@ public interface LedgerClient extends AutoCloseable {
   @Nullable Catalog latest();
 
   /**
-   * How far it knows the ledger to have got, also from the answers to its own writes. Null until
-   * the first snapshot.
-   */
-  default @Nullable HighWaterMark highWater() {
-    Catalog latest = latest();
-    return latest == null ? null : HighWaterMark.of(latest);
-  }
-
-  /**
    * Runs a command, sending it again as needed for some seconds. Then it fails as {@code
    * LEDGER_UNREACHABLE} or {@code OVERLOADED} if it certainly had no effect, and otherwise as
    * {@code WRITE_OUTCOME_UNKNOWN}.

@@ -76,6 +76,11 @@ public sealed interface Outcome {
      * From level 2, for a writer's commands: as {@link #UNAVAILABLE}, but no call to the nodes that
      * it needs has failed yet. They may only be busy.
      */
-    LATE
+    LATE,
+    /**
+     * From level 2. Another write had taken the idempotency key before this one began, so no copy
+     * of this one can have committed, in whichever log.
+     */
+    KEY_USED
   }
 }

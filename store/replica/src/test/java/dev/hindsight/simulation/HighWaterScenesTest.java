@@ -11,7 +11,8 @@ import dev.hindsight.replica.SimulatedNode;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * So many disks are lost, old or out of reach that only gateways know how far the ledger had got.
@@ -52,8 +53,28 @@ class HighWaterScenesTest extends Scene {
     assertTrue(isExecuted(request));
   }
 
-  @Test
-  void aHistoryThatAForcedStartHasReplacedDoesNotStartAgain() {
+  /** Stops the gateways, or starts them on empty disks. */
+  private void silenceGateways(boolean wiped) {
+    if (wiped) {
+      cluster.putBackGateways(Map.of());
+    } else {
+      kill("GSO");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesIfNoGatewayRemembers(boolean wiped) {
+    Request request = putBackToBeforeADrain();
+    silenceGateways(wiped);
+
+    assertWaitsFor("p, which may have a later log");
+    start("p");
+    assertServes();
+    assertTrue(isExecuted(request));
+  }
+
+  private Request loseAForcedStart() {
     begin("a b c");
     kill("bc");
     waive("BC");
@@ -62,6 +83,24 @@ class HighWaterScenesTest extends Scene {
     wipe("pqr");
     cluster.putBack(cluster.emptyLedger());
     start("bcGSO");
+    return request;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostLedgerWaitsForASilentStoreIfNoGatewayRemembers(boolean wiped) {
+    Request request = loseAForcedStart();
+    silenceGateways(wiped);
+
+    assertWaitsFor("a, which may have a later log");
+    start("a");
+    assertServes();
+    assertTrue(isExecuted(request));
+  }
+
+  @Test
+  void aHistoryThatAForcedStartHasReplacedDoesNotStartAgain() {
+    Request request = loseAForcedStart();
 
     assertWaitsFor("the commits that G has seen");
     start("a");
@@ -74,7 +113,7 @@ class HighWaterScenesTest extends Scene {
     begin("abc");
     SimulatedNode.Disk old = cluster.copyOf("a");
     starve("c");
-    Request request = writeAndRead();
+    Request request = write("A");
     kill("b");
     cluster.putBack("a", old);
     cluster.putBack(cluster.emptyLedger());
@@ -93,13 +132,29 @@ class HighWaterScenesTest extends Scene {
   }
 
   @Test
-  @ExpectedToFail("A member asks only the gateways in its own file")
   void norIfTheGatewayWasAddedLater() {
     loseAWriteToAnOldDisk();
     cluster.gatewaysInFile = List.of();
     cluster.putBack(cluster.emptyLedger());
 
     assertContains("--without G", force("", "b"));
+  }
+
+  @Test
+  void norIfItLostPowerAsItAcknowledgedTheWrite() {
+    loseAWriteToAnOldDisk();
+    start("GSO");
+
+    assertContains("the commits that G has seen", force("", "b"));
+  }
+
+  @Test
+  void norIfItIsDown() {
+    loseAWriteToAnOldDisk();
+    kill("GS");
+    start("O");
+
+    assertContains("G, S, which may know of writes", force("", "b"));
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.wire.Service;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -128,7 +129,7 @@ class ReplacedMemberScenesTest extends Scene {
   }
 
   @Test
-  void queriesGoOnWhileStoresAreStoppedAndResumeOnceSilentOnesAreBack() {
+  void queriesGoOnWithHalfOfTheStoresOrMostGateways() {
     begin("a b c");
     kill("abc");
     simulator.run(60_000);
@@ -137,16 +138,17 @@ class ReplacedMemberScenesTest extends Scene {
     start("abc");
     cutOff("ab");
     simulator.run(60_000);
+    assertTrue(takesASnapshot());
+    cutOff("abSO");
+    simulator.run(60_000);
     assertFalse(takesASnapshot());
 
-    cutOff("a");
+    cutOff("aSO");
     simulator.run(1_000);
     assertTrue(takesASnapshot());
   }
 
-  /** As a node does that has started on another cluster's disk, until it has set that aside. */
   @Test
-  @ExpectedToFail("The stopped stores may have been sealed while they were silent")
   void soDoTheyOnceSilentOnesTurnOutToBeStopped() {
     begin("a b c");
     kill("ab");
@@ -158,6 +160,47 @@ class ReplacedMemberScenesTest extends Scene {
     assertTrue(takesASnapshot());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSecondLedgerWaitsWhileTheFirstMayHaveMostGateways(boolean cloned) {
+    begin("a b c");
+    cutOff("123GS");
+    cluster.replaceMembers(
+        cloned ? cluster.copyOfLedger() : cluster.emptyLedger(), List.of(GATEWAY, STAGING));
+
+    assertWaitsFor("G, S, which may still be answering");
+    assertTrue(takesASnapshot());
+    cutOff("123G");
+    assertServes();
+    write(OPERATOR, "A");
+    cutOff("123GS");
+    start("S");
+    simulator.run(5_000);
+    assertFalse(takesASnapshot());
+  }
+
+  @Test
+  void gatewaysThatWereStartedAnewAlongWithItDoNotCount() {
+    begin("a b c");
+    cluster.putBack(cluster.emptyLedger());
+    cluster.putBackGateways(Map.of());
+
+    assertWaitsFor("--without G,O,S");
+    assertEquals("", force("", "GOS"));
+    assertServes();
+  }
+
+  @Test
+  void aRestartNeedsOnlyHalfOfTheGatewaysAndNotTheirDisks() {
+    begin("a b c");
+    cluster.putBackGateways(Map.of());
+    kill("S");
+    cutPower();
+
+    assertServes();
+  }
+
+  /** As a node does that has started on another cluster's disk, until it has set that aside. */
   @Test
   void oneKeeperThatNamesALaterEraForAMomentEndsNoLease() {
     begin("abc");

@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.LayoutChange.AddFollower;
 import dev.hindsight.catalog.LayoutChange.AddStore;
+import dev.hindsight.catalog.LayoutChange.AddVoter;
+import dev.hindsight.catalog.LayoutChange.DropNode;
 import dev.hindsight.catalog.LayoutChange.SetAddress;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.replica.SimulatedNode;
@@ -98,7 +101,6 @@ class RestartScenesTest extends Scene {
   }
 
   @Test
-  @ExpectedToFail("Its running nodes are just as they would be on disks from before a move to it")
   void norAfterAPowerCut() {
     begin("abc");
     kill("p");
@@ -106,6 +108,24 @@ class RestartScenesTest extends Scene {
     cutPower();
 
     assertServes();
+  }
+
+  @Test
+  void butOneThatTookAStoreIsIfOnlyTheGatewayThatKnowsItIsDown() {
+    begin("a");
+    amend(new SetAddress("p", "somewhere:1"));
+    Map<String, SimulatedRaft.Disk> ledger = cluster.copyOfLedger();
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    amend(new AddFollower(0, "p"));
+    simulator.run(3_000);
+    amend(new AddVoter(0, "p"), new DropNode(0, "a"));
+    write("A");
+    kill("p");
+    cluster.putBack("a", old);
+    putBack(ledger);
+    kill("G");
+
+    assertWaitsFor("p, where store A may have moved");
   }
 
   @Test

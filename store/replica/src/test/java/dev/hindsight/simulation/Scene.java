@@ -45,6 +45,7 @@ abstract class Scene {
       };
 
   SimulatedCluster cluster;
+  private Map<String, MemoryDisk> firstGateways = Map.of();
 
   private String story() {
     return String.join("\n", simulator.story()) + "\n";
@@ -64,7 +65,9 @@ abstract class Scene {
   void begin(Plan plan) {
     cluster = new SimulatedCluster(simulator, plan);
     cluster.operator.restoreService();
+    cluster.clients.snapshot(OPERATOR);
     simulator.run(3_000);
+    firstGateways = cluster.copyOfGateways();
   }
 
   void await(BooleanSupplier condition) {
@@ -198,11 +201,13 @@ abstract class Scene {
     Plan.letters(nodes).forEach(node -> cluster.putBack(node, new SimulatedNode.Disk()));
   }
 
-  /** The gateways are wiped too, so that nobody remembers what came later. */
+  /**
+   * The gateways are put back too, so that they vouch for it, and nobody remembers what came later.
+   */
   void putBack(Map<String, SimulatedRaft.Disk> ledger) {
     simulator.note("put back the ledger");
     cluster.putBack(ledger);
-    cluster.wipeGateways();
+    cluster.putBackGateways(firstGateways);
   }
 
   void loseLedger() {

@@ -1,11 +1,8 @@
 package dev.hindsight.simulation;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.core.Encoder;
-import dev.hindsight.ledger.HighWaterMark;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.ledger.client.GatewayWitness;
 import dev.hindsight.ledger.client.SimulatedClient;
 import dev.hindsight.ledger.keeper.Keeper;
 import dev.hindsight.ledger.leader.Machine;
@@ -16,6 +13,8 @@ import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.replica.SimulatedNode;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Committer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,7 +25,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -62,7 +60,7 @@ final class SimulatedCluster {
   final Map<String, SimulatedNode> nodes = new TreeMap<>();
   private final Map<String, Seat> seats = new TreeMap<>();
   private final Map<String, Gateway> gateways = new HashMap<>();
-  private final Map<String, Supplier<HighWaterMark>> marks = new HashMap<>();
+  private final Map<String, MemoryDisk> gatewayDisks = new TreeMap<>();
   private final List<Seat> replaced = new ArrayList<>();
   private final SimulatedRaft.World rafts;
   private List<String> configured;
@@ -146,13 +144,8 @@ final class SimulatedCluster {
     } else {
       Simulator.Host host = simulator.boot(name);
       locateMembers(host);
-      LedgerClient ledger = new SimulatedClient(host, members, simulator.random).following();
-      HighWaterMark saved = marks.getOrDefault(name, () -> HighWaterMark.NONE).get();
-      Supplier<HighWaterMark> mark = () -> requireNonNullElse(ledger.highWater(), saved);
-      marks.put(name, mark);
-      host.serve(
-          Service.HIGH_WATER,
-          _ -> CompletableFuture.completedFuture(mark.get().encode(new Encoder()).toBytes()));
+      LedgerClient ledger =
+          new SimulatedClient(host, members, simulator.random).following(startWitness(host));
       gateways.put(
           name,
           new Gateway(
@@ -166,9 +159,30 @@ final class SimulatedCluster {
     }
   }
 
-  /** Starts the gateways on empty disks. */
-  void wipeGateways() {
-    marks.clear();
+  private GatewayWitness startWitness(Simulator.Host host) {
+    MemoryDisk disk =
+        gatewayDisks.getOrDefault(host.self(), new MemoryDisk()).afterPowerCut(simulator.random);
+    gatewayDisks.put(host.self(), disk);
+    try {
+      GatewayWitness witness =
+          new GatewayWitness(disk.path("/high-water"), host, host, host.newThread());
+      host.serve(Service.HIGH_WATER, witness);
+      return witness;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  Map<String, MemoryDisk> copyOfGateways() {
+    Map<String, MemoryDisk> disks = new TreeMap<>(gatewayDisks);
+    disks.replaceAll((_, disk) -> disk.afterPowerCut(simulator.random));
+    return disks;
+  }
+
+  /** Starts the gateways on old disks, or on empty ones where none is given. */
+  void putBackGateways(Map<String, MemoryDisk> disks) {
+    gatewayDisks.clear();
+    gatewayDisks.putAll(disks);
     GATEWAYS.forEach(this::start);
   }
 

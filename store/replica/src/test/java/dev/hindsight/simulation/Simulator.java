@@ -4,7 +4,6 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.protocol.Scheduler;
-import dev.hindsight.wire.ConnectionRefused;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.Timers;
@@ -180,8 +179,6 @@ public final class Simulator {
     private final long silenceMicros = silenceMicros();
     private final boolean replyLost = random.nextDouble() < lostShare;
 
-    private boolean refused;
-
     Call(Host from, Host to, Object body, Function<Host, CompletableFuture<T>> handler) {
       this.from = from;
       this.to = to;
@@ -191,7 +188,7 @@ public final class Simulator {
 
     void send() {
       Message message = new Message(from.machine, to.machine, body, false);
-      refused = to.dead && !lose.test(message);
+
       if (from.dead || to.dead || lose.test(message) || random.nextDouble() < lostShare) {
         giveUpAfter(to.dead ? replyMicros : silenceMicros);
         return;
@@ -233,10 +230,7 @@ public final class Simulator {
           () -> {
             if (!result.isDone()) {
               result.completeExceptionally(
-                  new HindsightException(
-                      ErrorCode.NODE_UNREACHABLE,
-                      to.name + " is silent",
-                      refused ? new ConnectionRefused() : null));
+                  new HindsightException(ErrorCode.NODE_UNREACHABLE, to.name + " is silent"));
             }
           });
     }

@@ -389,7 +389,7 @@ final class Attempt {
         switch (reason) {
           case READ_CHANGED ->
               result.completeExceptionally(new ReadsChanged(message, mayBeInLostLog));
-          case INVALID -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));
+          case INVALID, KEY_USED -> giveUp(new HindsightException(ErrorCode.BAD_REQUEST, message));
           default -> retry(new HindsightException(ErrorCode.NOT_READY, message));
         }
       }

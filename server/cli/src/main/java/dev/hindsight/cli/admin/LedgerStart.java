@@ -91,7 +91,8 @@ final class LedgerStart {
             .filter(
                 node ->
                     config.node(node).has(Role.REPLICA)
-                        || (config.node(node).has(Role.GATEWAY) && nodesOrZones.contains(node)))
+                        || (config.node(node).has(Role.GATEWAY)
+                            && (nodesOrZones.contains(node) || isSilent(node))))
             .toList();
     StartOrder order = new StartOrder(waived, without, history, List.of());
     if (order.mayForce()) {
@@ -99,6 +100,12 @@ final class LedgerStart {
     }
     awaitService(order.mayForce() ? FOUNDING_LIMIT : patience);
     report(order, Fiber.await(changer.operator().ledger().snapshot()));
+  }
+
+  /** Naming a zone does not overrule a gateway there that can say what it has seen. */
+  private boolean isSilent(String node) {
+    return changer.operator().reports(List.of(node)).values().stream()
+        .noneMatch(report -> report.state().answers());
   }
 
   private Stream<String> nodesOf(String nodeOrZone) {

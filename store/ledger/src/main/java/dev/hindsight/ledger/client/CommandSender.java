@@ -287,7 +287,9 @@ public final class CommandSender {
   private void answer(Parcel parcel, Outcome outcome) {
     if (parcel.mayBeTaken()
         && (isUndecided(outcome)
-            || (outcome instanceof Outcome.Refused && Codec.isCommit(parcel.command)))) {
+            || (outcome instanceof Outcome.Refused(Outcome.Reason reason, _)
+                && reason != Outcome.Reason.KEY_USED
+                && Codec.isCommit(parcel.command)))) {
 
       fail(
           parcel,

@@ -9,7 +9,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.CommitNotes;
-import dev.hindsight.ledger.HighWaterMark;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
@@ -25,7 +24,7 @@ import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,7 @@ public final class RemoteLedger implements LedgerClient {
   private final Relays relays;
   private final CommandSenders senders;
 
-  private final AtomicReference<HighWaterMark> written = new AtomicReference<>(HighWaterMark.NONE);
+  private final @Nullable GatewayWitness witness;
   private volatile boolean closed;
 
   /** A client of the ledger whose members are these nodes. It sends nothing until it is asked. */
@@ -57,10 +56,24 @@ public final class RemoteLedger implements LedgerClient {
    * @param relays all that serve nodes, in this node's order of preference; it uses the first three
    */
   public static LedgerClient connect(Network network, List<String> members, List<String> relays) {
-    return new RemoteLedger(network, members, relays);
+    return connect(network, members, relays, null);
   }
 
-  private RemoteLedger(Network network, List<String> members, List<String> relays) {
+  /** The same for a node that may be a gateway, whose witness then records each write. */
+  public static LedgerClient connect(
+      Network network,
+      List<String> members,
+      List<String> relays,
+      @Nullable GatewayWitness witness) {
+    return new RemoteLedger(network, members, relays, witness);
+  }
+
+  private RemoteLedger(
+      Network network,
+      List<String> members,
+      List<String> relays,
+      @Nullable GatewayWitness witness) {
+    this.witness = witness;
     quickestFirst = new MemberCalls(network, members);
 
     MemberCalls readers = new MemberCalls(network, members);
@@ -132,34 +145,21 @@ public final class RemoteLedger implements LedgerClient {
     if (closed) {
       return stopping();
     }
+    ScheduledExecutorService loop = LoopTimers.current();
     return senders
         .with(
             sender -> {
               sender.checkMajorityWith(this::checkMajority);
               return sender.send(encoded);
             })
-        .thenApply(outcome -> requireDecided(command, noted(outcome)));
+        .thenCompose(outcome -> recorded(requireDecided(command, outcome), loop));
   }
 
-  /** A write is answered a moment before the feed brings it. */
-  private Outcome noted(Outcome outcome) {
-    long version =
-        switch (outcome) {
-          case Outcome.Committed done -> done.version();
-          case Outcome.Delivered done -> done.version();
-          default -> 0;
-        };
+  private CompletableFuture<Outcome> recorded(Outcome outcome, ScheduledExecutorService loop) {
     Catalog latest = latest();
-    if (latest != null && version > latest.version()) {
-      written.accumulateAndGet(HighWaterMark.of(latest).at(version), HighWaterMark::max);
-    }
-    return outcome;
-  }
-
-  @Override
-  public @Nullable HighWaterMark highWater() {
-    HighWaterMark read = LedgerClient.super.highWater();
-    return read == null ? null : read.max(written.get());
+    return witness == null || latest == null
+        ? CompletableFuture.completedFuture(outcome)
+        : witness.record(outcome, latest).thenApplyAsync(_ -> outcome, new Scheduler.Loop(loop));
   }
 
   /** An abort that the ledger could not weigh says nothing of its write. */

@@ -4,10 +4,10 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.leader.View;
+import dev.hindsight.ledger.protocol.GatewayReport;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.Setup;
-import dev.hindsight.wire.ConnectionRefused;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,13 +16,10 @@ import java.util.Set;
  * A member's right to answer readers. Its peers cannot vouch for that: most members may have been
  * started anew elsewhere, while it and they were only cut off.
  *
- * <p>Such a ledger seals more than half of the stores, and then waits for as long as a lease lasts.
- * A lease is renewed only by half of the stores that are not sealed. This rests on the rates of
- * clocks, and not on their times.
- *
- * <p>A keeper whose host says that it is not running cannot be sealed meanwhile, so it counts too,
- * and queries go on while stores are stopped. It may have been sealed earlier, so it does not
- * revive a lease that has run out.
+ * <p>Such a ledger seals more than half of the stores and half of the gateways, and then waits for
+ * as long as a lease lasts. So a lease is renewed by half of the stores, or while those are down by
+ * most gateways, that say that they are not sealed. A node that gives no answer proves nothing.
+ * This rests on the rates of clocks, and not on their times.
  */
 final class ReadLease {
   private static final int RENEWALS_PER_LEASE = 10;
@@ -36,7 +33,6 @@ final class ReadLease {
   private final Set<String> sealed = new HashSet<>();
 
   private long renewalMicros = Long.MIN_VALUE;
-  private boolean granted;
 
   private volatile long endMicros = Long.MIN_VALUE;
 
@@ -81,11 +77,41 @@ final class ReadLease {
       endMicros = nowMicros + lengthMicros;
     } else if (nowMicros >= renewalMicros && view.outline().last().era() == era) {
       renewalMicros = nowMicros + lengthMicros / RENEWALS_PER_LEASE;
-      renew(view.roster(), nowMicros);
+      askKeepers(view.roster(), nowMicros);
+      if (endMicros - nowMicros < lengthMicros * 3 / 4 && !hasSealedStore(view.roster())) {
+        askGateways(view.keeping().liveGateways(view.catalog()), nowMicros);
+      }
     }
   }
 
-  private void renew(Roster roster, long askedMicros) {
+  private boolean hasSealedStore(Roster roster) {
+    return roster.keepers().values().stream()
+        .anyMatch(keepers -> Roster.isMajority(keepers, sealed::contains));
+  }
+
+  private void extendFrom(long askedMicros) {
+    endMicros = Math.max(endMicros, askedMicros + lengthMicros);
+  }
+
+  private void askGateways(List<String> gateways, long askedMicros) {
+    setup
+        .atHome(
+            LogOwner.agree(
+                setup.network(),
+                setup.lessorsAmong(gateways).stream().map(LogOwner::gateway),
+                GatewayReport.request(0),
+                lengthMicros / 2_000,
+                gateways.size() / 2 + 1,
+                answer -> GatewayReport.decode(answer).era() == era))
+        .thenAccept(
+            agreed -> {
+              if (agreed) {
+                extendFrom(askedMicros);
+              }
+            });
+  }
+
+  private void askKeepers(Roster roster, long askedMicros) {
     Set<String> unsealed = new HashSet<>();
     for (String keeper :
         roster.keepers().values().stream().flatMap(List::stream).distinct().toList()) {
@@ -104,17 +130,12 @@ final class ReadLease {
                 } else if (failure == null) {
                   sealed.remove(keeper);
                   unsealed.add(keeper);
-                } else if (ConnectionRefused.caused(failure)
-                    && !sealed.contains(keeper)
-                    && (isHeld() || !granted)) {
-                  unsealed.add(keeper);
                 } else {
                   unansweredMicros = askedMicros;
                 }
                 if (askedMicros + lengthMicros > endMicros
                     && roster.settled(node -> unsealed.contains(node) ? 1 : 0) > 0) {
-                  granted = true;
-                  endMicros = askedMicros + lengthMicros;
+                  extendFrom(askedMicros);
                 }
               });
     }

@@ -2,7 +2,6 @@ package dev.hindsight.ledger.protocol;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.ledger.HighWaterMark;
 
 /** The first byte of a message to a member, a relay or a keeper. Ordinals are sent: only append. */
 public enum LedgerRequest {
@@ -78,7 +77,7 @@ public enum LedgerRequest {
    * From level 2, to a keeper. Gives the era that it has promised, without waiting for its disk.
    */
   PROMISE,
-  /** From level 2, to a gateway. Gives its {@link HighWaterMark}. */
+  /** From level 2, to a gateway: an era to be sealed to, if any. Gives a {@link GatewayReport}. */
   HIGH_WATER,
   /** From level 2: a version. Gives the expired idempotency keys up to it. */
   EXPIRED_KEYS;

@@ -23,6 +23,10 @@ public record LogOwner(String node, Service service) {
     return new LogOwner(node, Service.KEEPER);
   }
 
+  public static LogOwner gateway(String node) {
+    return new LogOwner(node, Service.HIGH_WATER);
+  }
+
   public <T> CompletableFuture<T> call(
       Network network, Encoder request, long millis, Function<Decoder, T> reader) {
     return network

@@ -48,6 +48,16 @@ public record Setup(
     return members.size() / 2 + 1;
   }
 
+  /**
+   * Those of some gateways that can renew the members' leases. One that is also a member cannot: it
+   * would be started anew along with that.
+   */
+  public List<String> lessorsAmong(List<String> gateways) {
+    return safeguards.leaseMillis() == 0
+        ? List.of()
+        : gateways.stream().filter(gateway -> !members.contains(gateway)).toList();
+  }
+
   /** The same future, but what depends on it runs at home. */
   public <T> CompletableFuture<T> atHome(CompletableFuture<T> future) {
     return future.whenCompleteAsync((_, _) -> {}, this::post);

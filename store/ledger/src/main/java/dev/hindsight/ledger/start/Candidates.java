@@ -42,6 +42,14 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
     return reports().map(report -> report.notes().ancestry()).distinct().toList();
   }
 
+  /** How many members have a log with the last entry of any keeper. */
+  long intactMembers() {
+    Optional<Position> kept = logs(nodes, LogOwner::keeper).max(BY_INDEX).map(Log::last);
+    return logs(members, LogOwner::member)
+        .filter(log -> kept.map(log.outline.lineage()::contains).orElse(true))
+        .count();
+  }
+
   private boolean isReplaced(Ancestry history) {
     return histories().stream()
         .anyMatch(other -> other.replaced().contains(history.name()) && !isAborted(other));

@@ -10,6 +10,7 @@ import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Survey;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.protocol.GatewayReport;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
 import dev.hindsight.ledger.protocol.Setup;
@@ -33,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Look: ask all members and replica nodes about their logs. Stop if that is not enough.
- *   <li>Seal: have them promise an era above all that they know, members first. From then on no
- *       earlier ledger can answer a query or settle an entry.
+ *   <li>Seal: have them promise an era above all that they know, members first and gateways last.
+ *       From then on no earlier ledger can answer a query or settle an entry.
  *   <li>Hear them again, take the best log, and add the era's first entry.
  * </ol>
  */
@@ -84,7 +85,8 @@ public final class ColdStart {
                       answering.members().keySet(),
                       leastMembers,
                       answering.nodes().keySet())
-                  .thenCompose(promised -> hearAgain(answering, promised, era, order))
+                  .thenCompose(promised -> hearAgain(looked, promised, era, order))
+                  .thenCompose(hearing -> sealGateways(hearing, era))
                   .thenApply(hearing -> seed(hearing, era));
             });
   }
@@ -98,9 +100,9 @@ public final class ColdStart {
    * so when it is asked once more.
    */
   private CompletableFuture<Hearing> hearAgain(
-      Candidates looked, Candidates promised, long era, StartOrder order) {
+      Hearing looked, Candidates promised, long era, StartOrder order) {
     Stream<LogOwner> failed =
-        looked.nodes().keySet().stream()
+        looked.heard().nodes().keySet().stream()
             .filter(node -> !promised.nodes().containsKey(node))
             .map(LogOwner::keeper);
     return ask(Survey.LOOK, failed, LOOK_MILLIS)
@@ -109,19 +111,36 @@ public final class ColdStart {
               unwritable.values().removeIf(report -> report.era() != era);
               Map<String, Report> nodes = new TreeMap<>(promised.nodes());
               nodes.putAll(unwritable);
-              return hear(new Candidates(promised.members(), nodes), unwritable.keySet(), order);
+              return hear(
+                  new Candidates(promised.members(), nodes),
+                  unwritable.keySet(),
+                  looked.gateways().reports(),
+                  order);
+            });
+  }
+
+  private CompletableFuture<Hearing> sealGateways(Hearing hearing, long era) {
+    return gateways
+        .seal(era)
+        .thenApply(
+            reports -> {
+              hearing.gateways().with(reports).requireEnoughToSeal(hearing.order().without());
+              return hearing;
             });
   }
 
   private CompletableFuture<Hearing> look(
       List<String> members, int leastMembers, StartOrder order) {
     return gateways
-        .ask()
-        .thenCompose(_ -> survey(Survey.LOOK, members, leastMembers, asked))
-        .thenCompose(heard -> hear(heard, Set.of(), order))
+        .look()
+        .thenCompose(
+            marks ->
+                survey(Survey.LOOK, members, leastMembers, asked)
+                    .thenCompose(heard -> hear(heard, Set.of(), marks, order)))
         .thenCompose(
             hearing -> {
-              if (asked.addAll(hearing.nodes())) {
+              if (asked.addAll(hearing.nodes())
+                  || gateways.learn(hearing.gateways().registered())) {
                 return look(members, leastMembers, order);
               }
               hearing.requireEnough();
@@ -169,7 +188,7 @@ public final class ColdStart {
   }
 
   private CompletableFuture<Hearing> hear(
-      Candidates all, Set<String> unwritable, StartOrder order) {
+      Candidates all, Set<String> unwritable, Map<String, GatewayReport> marks, StartOrder order) {
     Candidates heard = RivalClusters.keepOne(all);
     return fetch(heard.best(order))
         .thenApply(
@@ -178,21 +197,28 @@ public final class ColdStart {
               setup
                   .locator()
                   .accept(best.stages.stream().map(stage -> stage.catalog().layout()).toList());
-              Map<String, HighWaterMark> ahead =
-                  gateways.past(HighWaterMark.of(best.stages.getLast().catalog()));
+              Stage last = best.stages.getLast();
+              List<String> registered = last.keeping().liveGateways(last.catalog());
+              GatewayHearing ofGateways =
+                  new GatewayHearing(
+                      marks,
+                      HighWaterMark.of(last.catalog()),
+                      registered,
+                      setup.lessorsAmong(registered),
+                      heard.intactMembers() >= setup.majority());
               return new Hearing(
                   heard,
                   unwritable,
-                  unusedNodes(best.stages.getLast()),
+                  unusedNodes(last),
                   best.outline,
                   best.stages,
-                  ahead,
-                  order.excusingOnly(node -> ahead.containsKey(node) || !isOnlyAGateway(node)));
+                  ofGateways,
+                  order.excusingOnly(node -> !isOnlyAGateway(node) || ofGateways.mayHoldUp(node)));
             });
   }
 
   private boolean isOnlyAGateway(String node) {
-    return setup.safeguards().gateways().contains(node) && !asked.contains(node);
+    return gateways.names().contains(node) && !asked.contains(node);
   }
 
   /** The replica nodes of this member's configuration that a log has neither used nor removed. */

@@ -1,15 +1,14 @@
 package dev.hindsight.ledger.start;
 
 import dev.hindsight.core.Release;
-import dev.hindsight.ledger.HighWaterMark;
-import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.GatewayReport;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.Setup;
-import dev.hindsight.wire.Service;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * What gateways tell a cold start. They may be the only nodes left that know of a later log, when
@@ -18,15 +17,15 @@ import java.util.concurrent.CompletableFuture;
 final class GatewayMarks {
   private static final long ANSWER_MILLIS = 1_500;
 
-  /**
-   * For a gateway that is starting along with the ledger. A dead one holds up no start for longer.
-   */
+  /** For a gateway that is starting along with the ledger. */
   private static final long PATIENCE_MICROS = 5_000_000;
 
   private final Setup setup;
 
   /** One that falls silent is still believed. */
-  private final Map<String, HighWaterMark> marks = new TreeMap<>();
+  private final Map<String, GatewayReport> reports = new TreeMap<>();
+
+  private List<String> registered = List.of();
 
   private long patienceEndMicros = Long.MAX_VALUE;
 
@@ -35,35 +34,47 @@ final class GatewayMarks {
   }
 
   /** It must end before keepers are asked, or a running ledger may get past their reports. */
-  CompletableFuture<?> ask() {
-    return setup
-        .atHome(
-            LogOwner.askAll(
-                setup.network(),
-                gateways().stream().map(node -> new LogOwner(node, Service.HIGH_WATER)),
-                LedgerRequest.HIGH_WATER.begin(),
-                ANSWER_MILLIS,
-                HighWaterMark::decode))
-        .thenAccept(marks::putAll);
+  CompletableFuture<Map<String, GatewayReport>> look() {
+    return ask(names(), 0)
+        .thenApply(
+            answers -> {
+              reports.putAll(answers);
+              return Map.copyOf(reports);
+            });
   }
 
-  private List<String> gateways() {
-    return setup.network().level() < Release.SECOND_LEVEL
-        ? List.of()
-        : setup.safeguards().gateways();
+  /** Gives the reports of those that will renew no earlier era's lease. */
+  CompletableFuture<Map<String, GatewayReport>> seal(long era) {
+    return ask(setup.lessorsAmong(registered), era);
   }
 
-  /** By gateway. None are past a log with no era, since all of its cluster has been wiped. */
-  Map<String, HighWaterMark> past(HighWaterMark log) {
-    Map<String, HighWaterMark> past = new TreeMap<>(marks);
-    past.values().removeIf(mark -> log.era() == 0 || !mark.isPast(log));
-    return past;
+  private CompletableFuture<Map<String, GatewayReport>> ask(List<String> gateways, long era) {
+    return setup.atHome(
+        LogOwner.askAll(
+            setup.network(),
+            gateways.stream().map(LogOwner::gateway),
+            GatewayReport.request(era),
+            ANSWER_MILLIS,
+            GatewayReport::decode));
+  }
+
+  /** Takes the best log's gateways, and gives whether any of them was not known. */
+  boolean learn(List<String> listed) {
+    boolean news = !names().containsAll(listed);
+    registered = listed;
+    return news;
+  }
+
+  List<String> names() {
+    List<String> configured =
+        setup.network().level() < Release.SECOND_LEVEL ? List.of() : setup.safeguards().gateways();
+    return Stream.concat(configured.stream(), registered.stream()).distinct().toList();
   }
 
   /** Whether some gateway has yet to answer, for a few seconds from the first call. */
   boolean areAwaited() {
     long nowMicros = setup.home().nowMicros();
     patienceEndMicros = Math.min(patienceEndMicros, nowMicros + PATIENCE_MICROS);
-    return nowMicros < patienceEndMicros && !marks.keySet().containsAll(gateways());
+    return nowMicros < patienceEndMicros && !reports.keySet().containsAll(names());
   }
 }

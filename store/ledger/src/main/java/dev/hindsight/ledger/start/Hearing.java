@@ -17,6 +17,7 @@ import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Witnesses;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
+import dev.hindsight.ledger.protocol.GatewayReport;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.state.Keeping;
 import java.util.ArrayList;
@@ -39,7 +40,6 @@ import java.util.stream.Stream;
  * @param unused replica nodes that the log knows nothing of, so that a later log may have moved
  *     stores to them
  * @param stages what the log leads through, from its last settled entry to its end
- * @param gatewaysAhead those that have seen the ledger get past that end
  */
 record Hearing(
     Candidates heard,
@@ -47,7 +47,7 @@ record Hearing(
     List<String> unused,
     Outline best,
     List<Stage> stages,
-    Map<String, HighWaterMark> gatewaysAhead,
+    GatewayHearing gateways,
     StartOrder order) {
   /** A forced start skips so many versions, up to a thousand times, past any that it cannot see. */
   private static final long SKIP = 1_000_000_000;
@@ -55,7 +55,7 @@ record Hearing(
   long highestEra() {
     return Stream.concat(
             heard.reports().map(Report::era),
-            gatewaysAhead.values().stream().map(HighWaterMark::era))
+            gateways.reports().values().stream().map(GatewayReport::era))
         .reduce(0L, Math::max);
   }
 
@@ -100,8 +100,11 @@ record Hearing(
   }
 
   private Witnesses witnesses() {
-    return new Witnesses(
-        witnessReports(), notes -> notes.standing() == Standing.CURRENT, order.without());
+    return witnesses(order.without());
+  }
+
+  private Witnesses witnesses(List<String> excused) {
+    return new Witnesses(witnessReports(), notes -> notes.standing() == Standing.CURRENT, excused);
   }
 
   /** An order that excuses only nodes which are heard anyway forces nothing. */
@@ -109,7 +112,7 @@ record Hearing(
     return !order.waived().isEmpty()
         || order.history() != StartOrder.ANY_HISTORY
         || order.without().stream().anyMatch(this::isAhead)
-        || order.without().stream().anyMatch(gatewaysAhead::containsKey)
+        || order.without().stream().anyMatch(gateways::mayHoldUp)
         || !order.without().stream()
             .allMatch(node -> witnesses().has(node, notes -> notes.standing() != Standing.EMPTY));
   }
@@ -129,6 +132,7 @@ record Hearing(
         unused.stream()
             .filter(node -> !placed.contains(node))
             .filter(node -> !heard.nodes().containsKey(node) && !order.without().contains(node))
+            .filter(node -> !(layout().addresses().containsKey(node) && gateways.allVouch()))
             .toList();
     if (!strangers.isEmpty() && !isSurelyLatest()) {
       throw new HindsightException(
@@ -142,7 +146,9 @@ record Hearing(
     }
     if (mayMissALaterLog()) {
       requireNoGatewayAhead();
+      requireGatewaysToVouch();
     }
+    gateways.requireEnoughToSeal(order.without());
   }
 
   /** Whether keepers that have not restarted make a quorum, so that no later entry has settled. */
@@ -173,15 +179,21 @@ record Hearing(
    * outdated even so, an operator has put back the whole cluster.
    */
   boolean mayMissALaterLog() {
-    Stage last = stages.getLast();
     return !isYoung()
-        && (Stream.concat(
-                    nodes().stream(),
-                    last.keeping().known().stream().filter(node -> !last.hasRemoved(node)))
-                .anyMatch(node -> !heard.nodes().containsKey(node))
-            || last.roster().keepers().values().stream()
+        && (!silentNodes().isEmpty()
+            || stages.getLast().roster().keepers().values().stream()
                 .flatMap(List::stream)
                 .anyMatch(this::isEmpty));
+  }
+
+  private List<String> silentNodes() {
+    Stage last = stages.getLast();
+    return Stream.concat(
+            nodes().stream(),
+            last.keeping().known().stream().filter(node -> !last.hasRemoved(node)))
+        .distinct()
+        .filter(node -> !heard.nodes().containsKey(node))
+        .toList();
   }
 
   private boolean isEmpty(String node) {
@@ -192,16 +204,47 @@ record Hearing(
    * A forced start knowingly leaves behind other histories, and what only waived stores hold. But
    * if the stores that it hears are a quorum, they have all that has settled, unless a disk is old.
    */
+  private boolean expectsAll() {
+    return order.history() == StartOrder.ANY_HISTORY
+        && isQuorum((store, _) -> !order.waived().contains(store.name()));
+  }
+
+  /**
+   * Silent nodes may have a later log: a store may have moved to them, or a start have been forced
+   * on them, before the others' disks were put back. Then only gateways can tell.
+   */
+  private void requireGatewaysToVouch() {
+    List<String> missing = gateways.notVouching(order.without());
+    if (missing.isEmpty() || silentNodes().isEmpty()) {
+      return;
+    }
+    if (isForced()) {
+      Witnesses unexcused = witnesses(List.of());
+      if (expectsAll() && !isQuorum((_, keepers) -> unexcused.hears(keepers))) {
+        throw GatewayHearing.awaiting(missing, "may know of writes that the running replicas lack");
+      }
+    } else if (!isSurelyLatest() || (!gateways.ledgerIsIntact() && hasASilentStore())) {
+      throw new HindsightException(
+          ErrorCode.STORE_UNREACHABLE,
+          "%s, which may have a later log: start them, on empty folders if their disks are gone. Or else for %s"
+              .formatted(
+                  String.join(", ", silentNodes()),
+                  GatewayHearing.awaiting(missing, "can rule that out").getMessage()));
+    }
+  }
+
+  private boolean hasASilentStore() {
+    return stages.getLast().roster().keepers().values().stream()
+        .anyMatch(keepers -> Roster.isMajority(keepers, node -> !heard.nodes().containsKey(node)));
+  }
+
   private void requireNoGatewayAhead() {
-    boolean expectsAll =
-        order.history() == StartOrder.ANY_HISTORY
-            && isQuorum((store, _) -> !order.waived().contains(store.name()));
     List<String> ahead =
-        gatewaysAhead.entrySet().stream()
+        gateways.ahead().entrySet().stream()
             .filter(
                 mark ->
                     !isForced()
-                        || (expectsAll && mark.getValue().history() == best.ancestry().name()))
+                        || (expectsAll() && mark.getValue().history() == best.ancestry().name()))
             .map(Map.Entry::getKey)
             .toList();
     if (!ahead.isEmpty() && ahead.stream().noneMatch(order.without()::contains)) {
@@ -264,8 +307,7 @@ record Hearing(
   private boolean isOfAnotherHistory(Report report, int shard, long commit) {
     Catalog catalog = stages.getLast().catalog();
     if (report.notes().ancestry().name() != best.ancestry().name()
-        || catalog.history().skipped(commit)
-        || catalog.history().isTooNewFor(shard, commit)) {
+        || commit < best.ancestry().firstVersion()) {
       return true;
     }
     boolean known = shard < layout().shards().size();
@@ -451,7 +493,7 @@ record Hearing(
         Stream.concat(
                 Stream.concat(
                     heard.histories().stream().map(Ancestry::firstVersion),
-                    gatewaysAhead.values().stream().map(HighWaterMark::version)),
+                    gateways.ahead().values().stream().map(HighWaterMark::version)),
                 heard.reports().flatMap(report -> report.applied().values().stream()))
             .reduce(stages.getLast().catalog().version(), Math::max);
     List<Long> replaced =

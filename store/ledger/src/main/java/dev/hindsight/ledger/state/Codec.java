@@ -56,6 +56,7 @@ public final class Codec {
       case Command.Recall(String key) -> out.number(8).string(key);
       case Command.Remember(byte[] keys) -> out.number(48).bytes(keys);
       case Command.Expire(byte[] hashes) -> out.number(90).bytes(hashes);
+      case Command.Register(String gateway) -> out.number(95).string(gateway);
       case Command.Barrier(int store) -> out.number(70).number(store);
       case Command.Salvage salvage -> {
         salvage.id().encode(out.number(71));
@@ -97,6 +98,7 @@ public final class Codec {
       case COMMIT_TAG -> commit(in.bytes(), CommitRecord.decode(in), in);
       case 48 -> new Command.Remember(in.bytes());
       case 90 -> new Command.Expire(in.bytes());
+      case 95 -> new Command.Register(in.string());
       case 70 -> new Command.Barrier(store(in));
       case 71 ->
           new Command.Salvage(

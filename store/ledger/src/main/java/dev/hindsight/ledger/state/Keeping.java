@@ -1,8 +1,10 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -31,6 +33,7 @@ import java.util.stream.Stream;
  * @param waived by store, each set of keepers that must be heard before it rejoins
  * @param waivedIn by store, the name of the history in which its last waiver began
  * @param salvaged by store, the logs of other branches that an operator has dealt with
+ * @param gateways those that have registered, from level 2
  */
 public record Keeping(
     boolean young,
@@ -41,10 +44,12 @@ public record Keeping(
     Map<Integer, List<List<String>>> waived,
     Map<Integer, Long> waivedIn,
     Map<Integer, Fencing> fenced,
-    Map<Integer, List<Lineage>> salvaged) {
+    Map<Integer, List<Lineage>> salvaged,
+    Set<String> gateways) {
   public static final Keeping NONE =
       new Keeping(
-          true, Set.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of());
+          true, Set.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(), Map.of(),
+          Set.of());
 
   /** It is forgotten after some ticks, since its operator may have given up. */
   public record Candidate(boolean caughtUp, int ticksLeft) {}
@@ -76,6 +81,7 @@ public record Keeping(
     final Map<Integer, Long> waivedIn;
     final Map<Integer, Fencing> fenced;
     final Map<Integer, List<Lineage>> salvaged;
+    final Set<String> gateways;
     boolean young;
 
     private Draft(Keeping of) {
@@ -88,6 +94,7 @@ public record Keeping(
       waivedIn = new TreeMap<>(of.waivedIn);
       fenced = new TreeMap<>(of.fenced);
       salvaged = new TreeMap<>(of.salvaged);
+      gateways = new TreeSet<>(of.gateways);
     }
   }
 
@@ -103,7 +110,14 @@ public record Keeping(
         next.waived,
         next.waivedIn,
         next.fenced,
-        next.salvaged);
+        next.salvaged,
+        next.gateways);
+  }
+
+  /** The registered gateways, less those that an operator has removed. */
+  public List<String> liveGateways(Catalog catalog) {
+    ShardingSettings settings = new ShardingSettings(catalog);
+    return gateways.stream().filter(gateway -> !settings.isRemoved(gateway)).toList();
   }
 
   Outages outages() {

@@ -145,7 +145,8 @@ public final class LedgerState {
     books.settled.followLevel(catalog().level());
     return switch (command) {
       case Command.Commit commit ->
-          rules.once(commit.record().id(), () -> rules.settle(commit, commit(commit)));
+          rules.explain(
+              commit, rules.once(commit.record().id(), () -> rules.settle(commit, commit(commit))));
       case Command.Abort(WriteId id) ->
           rules.once(
               id,
@@ -161,6 +162,7 @@ public final class LedgerState {
       case Command.Applied(Command.Holder replica, long version) ->
           books.shards.applied(catalog().layout(), replica, version);
       case Command.Expire(byte[] hashes) -> done(() -> books.settled.expired.takeOver(hashes));
+      case Command.Register(String gateway) -> done(() -> recovery.register(gateway));
       case Command.Barrier _ -> DONE;
       case Command.DropBarrier(int shard) ->
           keeping().objectionToDeleting(shard).<Outcome>map(Outcome.Refused::invalid).orElse(DONE);
@@ -211,6 +213,7 @@ public final class LedgerState {
     books.keeping.encode(out);
     if (catalog().level() >= Release.SECOND_LEVEL) {
       books.recent.encodeByStore(out);
+      out.list(books.keeping.gateways(), Encoder::string);
     }
     books.times.encode(out);
     books.homeChanges.encode(out);
@@ -233,6 +236,7 @@ public final class LedgerState {
     Books books = new Books(catalog, shards, settled, RecentWrites.decode(in), Keeping.decode(in));
     if (catalog.level() >= Release.SECOND_LEVEL) {
       books.recent.decodeByStore(in);
+      books.keeping = books.keeping.with(read -> read.gateways.addAll(in.list(Decoder::string)));
     }
     if (in.hasMore()) {
       books.times.decode(in);

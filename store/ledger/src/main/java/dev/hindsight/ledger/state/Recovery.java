@@ -6,6 +6,7 @@ import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LastingSettings;
 import dev.hindsight.ledger.Outcome;
@@ -68,6 +69,8 @@ final class Recovery {
     books.keep(
         draft -> {
           draft.young = false;
+          // Those that still run register again.
+          draft.gateways.clear();
           fork.waived()
               .forEach(
                   (store, keepers) -> {
@@ -76,6 +79,12 @@ final class Recovery {
                     }
                   });
         });
+  }
+
+  void register(String gateway) {
+    if (books.catalog.level() >= Release.SECOND_LEVEL) {
+      books.keep(draft -> draft.gateways.add(gateway));
+    }
   }
 
   void rejoin(int store) {

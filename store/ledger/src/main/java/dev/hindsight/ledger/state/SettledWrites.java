@@ -166,6 +166,13 @@ final class SettledWrites {
         .orElse(null);
   }
 
+  /** Whether a write up to a version is known to have used a key. */
+  boolean wasUsedBy(String key, long version) {
+    return Command.Commit.formsOf(key).stream()
+        .map(form -> find(KeyHash.of(form)))
+        .anyMatch(use -> use != null && use.version() <= version);
+  }
+
   private @Nullable Outcome outcomeOfForm(String key) {
     if (key.isEmpty()) {
       return null;

@@ -63,6 +63,18 @@ final class WriteRules {
         : earlier;
   }
 
+  /** Gives a refused commit the reason {@code KEY_USED}, if that applies. */
+  Outcome explain(Command.Commit commit, Outcome outcome) {
+    String key = commit.idempotencyKey();
+    return outcome instanceof Refused(Reason reason, _)
+            && reason != Reason.EXPIRED
+            && books.catalog.level() >= Release.SECOND_LEVEL
+            && recall(key) instanceof Refused used
+            && books.settled.wasUsedBy(key, commit.record().id().begin())
+        ? new Refused(Reason.KEY_USED, used.message())
+        : outcome;
+  }
+
   Outcome commit(Command.Commit commit, long mostContentBytes) {
     CommitRecord record = commit.record();
     Outcome earlier = recall(commit.idempotencyKey());

@@ -88,16 +88,6 @@ final class RelayTest {
   }
 
   @Test
-  void aWriteCountsInTheHighWaterMarkBeforeTheFeedBringsIt(@TempDir Path folder) {
-    try (TestLedger ledger = new TestLedger(folder, 1)) {
-      LedgerClient writer = RemoteLedger.connect(ledger.networks.start("g"), ledger.names);
-      Fiber.await(writer.snapshot());
-      Outcome outcome = Fiber.await(writer.submit(setting(ledger)));
-      assertEquals(((Outcome.Committed) outcome).version(), writer.highWater().version());
-    }
-  }
-
-  @Test
   void aCommandWhoseAnswerARelayLosesRunsOnce(@TempDir Path folder) {
     try (TestLedger ledger = new TestLedger(folder, 3)) {
       Network network = ledger.networks.start("r0");

@@ -80,6 +80,7 @@ public class SimulatedClient implements LedgerClient {
   private final FeedFollower follower;
   private final CommandSender sender;
   private Catalog latest;
+  private GatewayWitness witness;
 
   public SimulatedClient(Simulator.Host host, List<String> names, RandomGenerator random) {
     this.host = host;
@@ -102,7 +103,9 @@ public class SimulatedClient implements LedgerClient {
   }
 
   /** As a gateway's, to which the feed is pushed. */
-  public SimulatedClient following() {
+  public SimulatedClient following(GatewayWitness own) {
+    witness = own;
+    own.follow(this);
     followed.listen(
         new CommitListener() {
           @Override
@@ -143,7 +146,12 @@ public class SimulatedClient implements LedgerClient {
   public CompletableFuture<Outcome> submit(Command command) {
     return sender
         .send(Codec.command(new Encoder(), command).toBytes())
-        .thenApply(outcome -> RemoteLedger.requireDecided(command, outcome));
+        .thenApply(outcome -> RemoteLedger.requireDecided(command, outcome))
+        .thenCompose(
+            outcome ->
+                witness == null || latest == null
+                    ? CompletableFuture.completedFuture(outcome)
+                    : witness.record(outcome, latest).thenApply(_ -> outcome));
   }
 
   @Override

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(120)
 class DoubtfulUpdateTest {
@@ -46,7 +45,6 @@ class DoubtfulUpdateTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aUsedKeyIsRefusedThoughItsCommitWasSentTwice(@TempDir Path folder) throws Exception {
     try (SmallCluster cluster = new SmallCluster(folder)) {
       cluster.gateway().with("Idempotency-Key", "k").update("INSERT DATA { [] a 1 }").ok();
