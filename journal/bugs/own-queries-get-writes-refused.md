@@ -1,10 +1,10 @@
 # A client whose queries were refused had its writes refused too
 
-Status: open, in part
+Status: fixed
 
 - **Found by** a reading of the code.
-- **How it showed.** In a model, a client whose queries were all refused could write only 20 times a second on each loop.
-- **Cause.** `Seat` sheds a client's writes in proportion to its queries. Without that, [writes crowd out most queries](../scheduler.md#wrong-guesses) in a surge of both.
-- **Fixed in part.** Up to 100 a second on each loop now pass. Queries that are refused as slow ones no longer count, either: on real processes, beside scans at over twice the capacity, all 876 writes of 15 s were applied.
-- **Still open.** A faster writer is refused, quickly, while its own light queries are.
-- **Tests.** `SeatTest.aSteadyWriterIsNotRefusedForItsQueries`. `norIsAFastOne` is expected to fail.
+- **How it showed.** One node on two cores, with a peak of 4,100 queries a second, was offered 12,000 and 600 writes. It refused 72% and 78% of the writes in two runs.
+- **Cause.** `Seat` shed a client's writes in proportion to its queries, lest [they crowd those out](../scheduler.md#wrong-guesses).
+- **Fix.** That rule is gone. A first fix had only raised its floor, from 20 a second to 100. Writes are now refused by their own queues alone: 13% in the same run.
+- **Cost.** A surge of both has fewer queries served: 2,140 a second against 1,500 and 2,630, and at twice that load 2,400 against 2,850. One run each, on a shared machine.
+- **Test.** `SeatTest.aFastWriterIsNotRefusedForItsQueries`. It replaces the tests of the removed rule, and sends the same 3,000 writes through `Job`, with no time between them.

@@ -55,8 +55,8 @@ public abstract class Job implements Congestion, AutoCloseable {
     this.admission = admission;
     resources = admission.on(loop);
     seat = resources.seat(key, name);
-    seat.client.limitTo(cores);
-    runs = new QueryRuns(this, resources, seat.client, waits);
+    seat.client().limitTo(cores);
+    runs = new QueryRuns(this, resources, seat.client(), waits);
   }
 
   /** Whether it is young enough for a quick refusal. */
@@ -84,19 +84,19 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   /** Refuses a request now if it is sure to be refused, so that it need not be read or decoded. */
   public final void screen(Kind of) {
-    judge(of, Long.MAX_VALUE, false);
+    judge(of, Long.MAX_VALUE);
   }
 
   /** Lets the request in or refuses it, runs {@code placed}, and waits for the loop. */
   public final void enter(Kind as, Runnable placed) {
     long leftNanos = leftNanos();
-    judge(as, leftNanos, true);
+    judge(as, leftNanos);
     allowedNanos = leftNanos;
     queueClock = Fiber.queueClock();
     Fiber.join(shareOf(as));
     shareOf(as).admitted(System.nanoTime());
     Fiber.endWithin(leftNanos);
-    seat.client.requests.increment();
+    seat.client().requests.increment();
     kind = as;
     resources.count(as, false, 1);
     placed.run();
@@ -106,10 +106,10 @@ public abstract class Job implements Congestion, AutoCloseable {
   }
 
   private Share shareOf(Kind of) {
-    return of == Kind.WRITE || of == Kind.LOAD ? seat.writes : seat.queries;
+    return of == Kind.WRITE || of == Kind.LOAD ? seat.writes() : seat.queries();
   }
 
-  private void judge(Kind of, long leftNanos, boolean entering) {
+  private void judge(Kind of, long leftNanos) {
     long now = System.nanoTime();
     try {
       if (!isRefusable()) {
@@ -117,18 +117,12 @@ public abstract class Job implements Congestion, AutoCloseable {
         return;
       }
       resources.cpu.connectionWasIdle(idleNanos());
-      boolean full = entering && of == Kind.WRITE && !seat.mayWrite(now);
-      resources.judge(shareOf(of), admission.snapshots().nanos(), full, leftNanos, now);
+      resources.judge(shareOf(of), admission.snapshots().nanos(), leftNanos, now);
       if (of == Kind.WRITE) {
-        resources.judgeSlow(seat.writes, leftNanos, now);
-        resources.commits.screen(seat.client, leftNanos);
-      } else if (entering && of == Kind.LIGHT) {
-        seat.queryAdmitted();
+        resources.judgeSlow(seat.writes(), leftNanos, now);
+        resources.commits.screen(seat.client(), leftNanos);
       }
     } catch (Refusal refusal) {
-      if (of == Kind.LIGHT) {
-        seat.queryRefused(now);
-      }
       // A client that has met its own limit says nothing of the gateway.
       if (cores() == Double.POSITIVE_INFINITY) {
         admission.strained();
@@ -142,7 +136,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   /** Waits for a permit, or is refused. The caller gives it back. */
   public final Permit take(Permits of) {
     try {
-      return awaited(of.ask(seat.client, leftNanos(), isRefusable()));
+      return awaited(of.ask(seat.client(), leftNanos(), isRefusable()));
     } catch (Refusal refusal) {
       throw admission.snapshots().explain(refusal);
     }
@@ -150,7 +144,7 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   /** The same, but it is refused only once it can no longer end in time. */
   public final Permit takePatiently(Permits of) {
-    return awaited(of.ask(seat.client, leftNanos(), false));
+    return awaited(of.ask(seat.client(), leftNanos(), false));
   }
 
   /** Does some work with a permit. */
@@ -232,9 +226,9 @@ public abstract class Job implements Congestion, AutoCloseable {
   protected final boolean isHeldUp() {
     long waitedNanos = waits.nanos();
     return waitedNanos > TELLING_WAIT_NANOS
-        && (2 * (seat.client.isLimited() ? waitedNanos - queuedNanos() : waitedNanos)
+        && (2 * (seat.client().isLimited() ? waitedNanos - queuedNanos() : waitedNanos)
                 > allowedNanos - leftNanos()
-            || (!seat.client.isLimited() && runs.isKnownToFit()));
+            || (!seat.client().isLimited() && runs.isKnownToFit()));
   }
 
   /** The refusal of one that is. */
@@ -318,8 +312,8 @@ public abstract class Job implements Congestion, AutoCloseable {
     Permits all = resources.store(store);
     Permit permit =
         own.hasAsked(store) || isAnswering()
-            ? all.overdraw(seat.client, 1)
-            : all.ask(seat.client, leftNanos(), isRefusable());
+            ? all.overdraw(seat.client(), 1)
+            : all.ask(seat.client(), leftNanos(), isRefusable());
     boolean queues = !permit.granted().isDone();
     if (queues) {
       try {
@@ -385,17 +379,17 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   /** Infinite if its client has no limit. */
   public final double cores() {
-    return seat.client.cores();
+    return seat.client().cores();
   }
 
   public final String clientName() {
-    return seat.client.name;
+    return seat.client().name;
   }
 
   /** Counts it among its client's refusals. */
   public final void wasRefused(String why) {
-    seat.client.lastRefusal = why;
-    seat.client.refusals.increment();
+    seat.client().lastRefusal = why;
+    seat.client().refusals.increment();
   }
 
   @Override

@@ -59,7 +59,7 @@ final class LoopResources {
   Seat seat(Object key, Supplier<String> name) {
     Seat seat = seats.get(key);
     if (seat == null) {
-      seat = new Seat(clients.of(key, name.get()), System.nanoTime());
+      seat = new Seat(clients.of(key, name.get()));
       seats.put(key, seat);
       if (seats.size() > MOST_CLIENTS) {
         seats.pollFirstEntry();
@@ -74,11 +74,11 @@ final class LoopResources {
   }
 
   /** Refuses a request that would wait too long for the loop's light work and its snapshot. */
-  void judge(Share share, long snapshotNanos, boolean full, long leftNanos, long now) {
+  void judge(Share share, long snapshotNanos, long leftNanos, long now) {
     RunQueue queue = RunQueue.of(loop);
     cpu.judge(
         outlook(queue.light(), share, snapshotNanos, now),
-        full || queue.isBehind(share, now),
+        queue.isBehind(share, now),
         leftNanos,
         now);
   }

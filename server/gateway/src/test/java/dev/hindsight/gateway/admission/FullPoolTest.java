@@ -30,6 +30,8 @@ class FullPoolTest {
   private final LongSummaryStatistics answers = new LongSummaryStatistics();
   private final LongSummaryStatistics refusals = new LongSummaryStatistics();
 
+  private long refusalCost;
+
   /** The client stops for 20 ms twice a second, as for its garbage. */
   private void offer(double load, int connections) {
     Random random = new Random(1);
@@ -47,6 +49,7 @@ class FullPoolTest {
               new Gate.Outlook(count, count * COST, count, count * COST), false, 10 * SECOND, now);
           queue.add(due);
         } catch (Refusal _) {
+          now += refusalCost;
           refusedAt = now;
           idleSince.add(now);
           record(refusals, due, now);
@@ -86,6 +89,15 @@ class FullPoolTest {
   void aPoolThatIsFullOnlyAfterPausesIsNotRefused(double load, int connections) {
     offer(load, connections);
     assertEquals(0, refusals.getCount());
+  }
+
+  /** At the cost that was measured, refusals alone take over half of the loop. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void fiveTimesThePeakStillHasThePeakServed() {
+    refusalCost = COST / 8;
+    offer(5, 150);
+    assertPrompt();
   }
 
   /** To a gate it looks like a few clients that each await their answer. */

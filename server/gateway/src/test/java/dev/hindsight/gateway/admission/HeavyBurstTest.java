@@ -54,8 +54,7 @@ class HeavyBurstTest {
   @Test
   void aFloodOfUnknownCostIsNotLetInWithoutBound() {
     assertFalse(
-        isLetInBehindAFlood(
-            unknown -> resources.judge(unknown, 0, false, HOUR, System.nanoTime())));
+        isLetInBehindAFlood(unknown -> resources.judge(unknown, 0, HOUR, System.nanoTime())));
   }
 
   @Test
@@ -119,7 +118,7 @@ class HeavyBurstTest {
   }
 
   private boolean isLetIn(Share of, long timeoutNanos, long now) {
-    return passes(() -> resources.judge(of, 0, false, timeoutNanos, now));
+    return passes(() -> resources.judge(of, 0, timeoutNanos, now));
   }
 
   private static boolean passes(Runnable judge) {

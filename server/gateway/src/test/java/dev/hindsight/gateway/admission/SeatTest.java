@@ -2,51 +2,94 @@ package dev.hindsight.gateway.admission;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Refusal;
+import dev.hindsight.gateway.admission.Admission.Kind;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Loops;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SeatTest {
-  /** For ten seconds, of 10,000 queries a second. */
-  @ParameterizedTest
-  @CsvSource({"1, 20, 5000", "5, 20, 1050", "5, 1000, 100"})
-  void writesAreShedAsQueriesAreUnlessTheyAreFew(int admitsOneIn, int perWrite, int expected) {
-    Seat seat = new Seat(new Client("a"), 0);
-    int written = 0;
-    for (int query = 0; query < 100_000; query++) {
-      long now = query * 100_000L;
-      if (query % admitsOneIn == 0) {
-        seat.queryAdmitted();
-      } else {
-        seat.queryRefused(now);
-      }
-      written += query % perWrite == 0 && seat.mayWrite(now) ? 1 : 0;
+  private final EventLoopGroup loops = Loops.create("seat", 1);
+  private final Admission admission =
+      new Admission(loops, _ -> CompletableFuture.completedFuture(false));
+
+  /** A young and patient request. All have the same client. */
+  private final class Request extends Job {
+    Request() {
+      super(SeatTest.this.admission, loops.next(), "a", () -> "a", Double.POSITIVE_INFINITY);
     }
-    assertEquals(expected, written, expected / 20.0);
+
+    @Override
+    public boolean mayRefuse() {
+      return true;
+    }
+
+    @Override
+    protected boolean isRefusable() {
+      return true;
+    }
+
+    @Override
+    protected long leftNanos() {
+      return TimeUnit.MINUTES.toNanos(5);
+    }
+
+    @Override
+    protected void await(CompletableFuture<?> permit) {
+      Fiber.await(permit);
+    }
+
+    @Override
+    protected void stop(HindsightException refusal) {}
+
+    @Override
+    protected boolean isAnswering() {
+      return false;
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
   }
 
   @Test
-  void aSteadyWriterIsNotRefusedForItsQueries() {
-    assertEquals(0, refusedOf(90));
+  void aFastWriterIsNotRefusedForItsQueries() {
+    Supplier<Boolean> queued =
+        () -> {
+          Fiber.join(admission.on(loops.next()).seat("a", () -> "a").queries());
+          return Fiber.await(Fiber.soon(new CompletableFuture<Boolean>()));
+        };
+    Runnable traffic =
+        () -> {
+          for (int query = 0; query < 1000; query++) {
+            var _ = Fiber.start(loops.next(), queued);
+          }
+          for (int round = 0; round < 3000; round++) {
+            assertEquals(0, letIn(Kind.LIGHT, 20));
+            assertEquals(1, letIn(Kind.WRITE, 1), "in round " + round);
+          }
+        };
+    loops.submit(traffic).syncUninterruptibly();
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void norIsAFastOne() {
-    assertEquals(0, refusedOf(300));
+  private long letIn(Kind kind, int offered) {
+    return IntStream.range(0, offered).filter(_ -> isLetIn(kind)).count();
   }
 
-  /** In ten seconds, in which all of its queries are refused. */
-  private static int refusedOf(int writesPerSecond) {
-    Seat seat = new Seat(new Client("a"), 0);
-    int refused = 0;
-    for (long now = 0; now < 10 * Simulation.SECOND; now += Simulation.SECOND / writesPerSecond) {
-      for (int query = 0; query < 20; query++) {
-        seat.queryRefused(now);
-      }
-      refused += seat.mayWrite(now) ? 0 : 1;
+  private boolean isLetIn(Kind kind) {
+    try (Request request = new Request()) {
+      request.enter(kind, () -> {});
+      return true;
+    } catch (Refusal _) {
+      return false;
     }
-    return refused;
   }
 }
