@@ -45,8 +45,12 @@ final class Homes {
 
   private void assign(Term graph, String name) {
     // Only a restore places a digest. It would take a graph from under any store's prefix.
-    if (stores.allowed() != ReadSet.ALL_STORES || catalog.level() < Release.SECOND_LEVEL) {
+    if (stores.allowed() != ReadSet.ALL_STORES) {
       requireNoDigest(graph);
+    } else if (catalog.level() < Release.SECOND_LEVEL && Digests.isDigest(graph)) {
+      throw new HindsightException(
+          ErrorCode.FORBIDDEN,
+          "this cluster takes the graphs of an upgraded one's --no-copy store only after 'cluster upgrade --finish'");
     }
     int store = storeNamed(name);
     int home = settled(graph);

@@ -112,7 +112,16 @@ final class ManifestEditor {
       }
       case ADD -> requireHome(line.graph());
       case COMMIT -> endWrite();
-      case VERSION, TIME, REVERTED, REPLAYED, CLEARED, EMPTIED, UNRECORDED, BEGIN, DELETE -> {}
+      case VERSION,
+          TIME,
+          CONCEALED,
+          REVERTED,
+          REPLAYED,
+          CLEARED,
+          EMPTIED,
+          UNRECORDED,
+          BEGIN,
+          DELETE -> {}
       case UNKNOWN ->
           throw new HindsightException(
               ErrorCode.TOO_NEW,

@@ -28,6 +28,7 @@ public record ChangeLine(Kind kind, String text) {
     TIME("H time "),
     STORE("H store "),
     KEY("H key "),
+    CONCEALED("H concealed "),
     GRAPH("H graph "),
     PREFIX("H prefix "),
     RELEASED("H released "),

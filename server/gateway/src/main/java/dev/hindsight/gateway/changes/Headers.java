@@ -2,6 +2,7 @@ package dev.hindsight.gateway.changes;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
@@ -118,6 +119,11 @@ final class Headers {
 
   private static void write(Store store, Notes notes, PatchAnswer answer) {
     answer.header("store", Term.string(store.name()));
+    if (notes.homes.stream()
+        .anyMatch(home -> home.store() == store.id() && Digests.isDigest(home.name()))) {
+      // A follower of release 0.4.0 would misplace such a graph, and stops at this line.
+      answer.header("concealed", Term.string(store.name()));
+    }
     for (HomeChange home : notes.homes) {
       if (home.store() == store.id()) {
         answer.header(

@@ -247,6 +247,20 @@ class PromotionTest extends OnTwoClusters {
     }
   }
 
+  /** A follower of release 0.4.0 stops at any header but these, and knows nothing of digests. */
+  @Test
+  void aWriteThatListsADigestStopsAnEarlierFollower() {
+    primary = first.gatewayNotCopying("b");
+    long version = version(insert(primary, "b", "urn:patient:ann"));
+    String write = primary.get("/changes?since=" + (version - 1)).ok().body();
+    assertTrue(
+        write
+            .lines()
+            .anyMatch(
+                line -> line.matches("H (?!(version|time|store|key|graph|prefix|released) ).*")),
+        write);
+  }
+
   /** A retired primary answers only reads that name their version. */
   private List<String> lastExport() {
     return export(primary, "/data?version=" + newest());
