@@ -78,6 +78,21 @@ public final class BulkLoad {
     keepAlive();
   }
 
+  /**
+   * Bounds its waits for replicas and for room, until the commit. The check ends it by throwing.
+   */
+  public void limit(long millis, Runnable check) {
+    insistFor(millis);
+    segments.endIf(check);
+  }
+
+  /** Gives the time at which that ends. */
+  private long insistFor(long millis) {
+    long endMillis = Timers.SYSTEM.nowMillis() + Math.min(millis, Integer.MAX_VALUE);
+    uploads.insistUntil(endMillis);
+    return endMillis;
+  }
+
   /** A new inlet for quads to insert. */
   public Inlet inserter() {
     return segments.inlet(false);
@@ -137,8 +152,7 @@ public final class BulkLoad {
    * again or aborted.
    */
   public CompletableFuture<Long> commit(Write last, long limitMillis) {
-    long endMillis = Timers.SYSTEM.nowMillis() + Math.min(limitMillis, Integer.MAX_VALUE);
-    uploads.insistUntil(endMillis);
+    long endMillis = insistFor(limitMillis);
     if (!ending.compareAndSet(false, true)) {
       return CompletableFuture.failedFuture(
           Objects.requireNonNullElseGet(

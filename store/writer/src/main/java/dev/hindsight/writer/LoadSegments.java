@@ -64,6 +64,10 @@ final class LoadSegments {
   private final Map<LaneKey, Lane> lanes = new ConcurrentHashMap<>();
   private final Set<Term> homeless = ConcurrentHashMap.newKeySet();
   final UnplacedDeletes.Builder unplaced = new UnplacedDeletes.Builder();
+
+  /** It throws once nobody waits for the load any more. */
+  private volatile Runnable wanted = () -> {};
+
   private final Set<CompletableFuture<Void>> building = ConcurrentHashMap.newKeySet();
   private final AtomicInteger runs = new AtomicInteger();
   private final AtomicLong keptQuads = new AtomicLong();
@@ -231,6 +235,7 @@ final class LoadSegments {
   private void ship(Lane lane, SegmentBuilder.Built built) {
     for (Path path : built.files()) {
       while (waits.holds(lane.shard, path.toFile().length()) && uploads.mayWait()) {
+        wanted.run();
         // A split shard that stays for this load's files may have the room that it waits for.
         uploads.followSplits(committer.catalogs().layout());
         Fiber.sleepNanos(LoadBrake.PAUSE_NANOS);
@@ -243,6 +248,10 @@ final class LoadSegments {
         (_, known) ->
             (known == null ? built.statistics() : known.plus(built.statistics()))
                 .detailing(LoadContents.DETAILED_PREDICATES));
+  }
+
+  void endIf(Runnable check) {
+    wanted = check;
   }
 
   void awaitBuilders() {

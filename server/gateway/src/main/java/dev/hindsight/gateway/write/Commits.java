@@ -105,7 +105,14 @@ public final class Commits {
     return rightOfWay;
   }
 
-  Write prepare(Write write) {
+  /** Begins a load that waits for nothing once the request has run out or is cancelled. */
+  BulkLoad beginLoad(Write rest) {
+    BulkLoad load = Fiber.await(call.backend().writer().beginLoad(prepare(rest)));
+    load.limit(call.deadline().remainingMillis(), call.deadline()::check);
+    return load;
+  }
+
+  private Write prepare(Write write) {
     return write
         .withNewGraphStore(named)
         .withIdempotencyKey(key.text())

@@ -181,7 +181,7 @@ final class LoadIntake {
 
   private synchronized BulkLoad bulk() {
     if (bulk == null) {
-      bulk = Fiber.await(call.backend().writer().beginLoad(commits.prepare(rest)));
+      bulk = commits.beginLoad(rest);
     }
     return bulk;
   }

@@ -48,11 +48,7 @@ final class OverflowLoad implements Overflow, AutoCloseable {
   @Override
   public void add(List<Quad> deletes, List<Quad> inserts) {
     if (load == null) {
-      BulkLoad bulk =
-          Fiber.await(
-              call.backend()
-                  .writer()
-                  .beginLoad(commits.prepare(Write.EMPTY.withHomes(pending.homes()))));
+      BulkLoad bulk = commits.beginLoad(Write.EMPTY.withHomes(pending.homes()));
       load = new Load(bulk, bulk.deleter(), bulk.inserter());
     }
     Load open = load;

@@ -49,7 +49,7 @@ public final class Rollback {
           "version %d is not kept: the store was dropped after it".formatted(version));
     }
     call.exchange().notes().putAll(Map.of("store", store.name(), "to", version));
-    BulkLoad load = Fiber.await(call.backend().writer().beginLoad(commits.prepare(Write.EMPTY)));
+    BulkLoad load = commits.beginLoad(Write.EMPTY);
     try {
       Queue<Shard> shards = new ConcurrentLinkedQueue<>(catalog.layout().shardsOf(store.id()));
       Runnable reader =

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.conformance.Runbook;
 import dev.hindsight.conformance.Shell;
 import java.io.IOException;
@@ -319,6 +320,17 @@ class UndoRunbookTest extends OnTwoClusters {
     Shell repair = Shell.run("changes", "--undelete", bad, "--url", primary.url());
     assertEquals(1, repair.status());
     assertTrue(repair.error().contains("no graph up to version " + later), repair::error);
+  }
+
+  @Test
+  void aRollbackDoesNotWaitPastItsTimeoutWhileLoadsAreHeld() {
+    fill(primary);
+    List<String> before = export(primary);
+    long bad = version(primary.update("DROP ALL"));
+    ShardingSettings settings = new ShardingSettings(first.ledger().snapshot().join());
+    first.ledger().amend(settings.holding(List.of("a"))).join();
+    primary.send("POST", "/rollback?store=a&timeout=30&to=" + (bad - 1)).ok();
+    assertEquals(before, export(primary));
   }
 
   @Test
