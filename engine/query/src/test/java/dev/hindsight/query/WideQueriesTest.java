@@ -96,11 +96,13 @@ class WideQueriesTest {
     try (TestFederation stores = new TestFederation(folder, 1)) {
       stores.insert(0, IntStream.range(0, 50).mapToObj(i -> edge(i, i)).toList());
       String text =
-          "SELECT * { VALUES ?s { <urn:s1> } " + repeated(1000, "?s <urn:p>* ?s", " . ") + "}";
+          IntStream.range(0, 1000)
+              .mapToObj(i -> "?s <urn:p" + i % 50 + ">* ?s .")
+              .collect(Collectors.joining(" ", "SELECT ?s { VALUES ?s {<urn:s1>} ", "}"));
       List<RunStats> stats = new ArrayList<>();
 
       assertEquals(1, stores.select(new QueryEngine(stores, Endpoints.NONE), text, stats).size());
-      assertTrue(stats.getFirst().work().keys() < 10_000, stats.getFirst().work().toString());
+      assertTrue(stats.getFirst().work().rows() < 100_000, stats.getFirst().work().toString());
     }
   }
 

@@ -117,12 +117,16 @@ class GatewayMemoryTest {
   }
 
   private void askAndStall(String query, int times) throws IOException {
+    sendAndStall(headOf(query).repeat(times));
+  }
+
+  private void sendAndStall(String requests) throws IOException {
     Socket socket = new Socket();
     sockets.add(socket);
     socket.setReceiveBufferSize(4096);
     socket.setSoTimeout(300_000);
     socket.connect(new InetSocketAddress("127.0.0.1", heaps.endpoint.base().getPort()));
-    socket.getOutputStream().write(headOf(query).repeat(times).getBytes(US_ASCII));
+    socket.getOutputStream().write(requests.getBytes(US_ASCII));
     String status = new String(socket.getInputStream().readNBytes(12), US_ASCII);
     assertTrue(status.matches("HTTP/1.1 (200|429)"), status);
   }
@@ -154,6 +158,18 @@ class GatewayMemoryTest {
     }
     assertEquals(
         200, heaps.endpoint.query("SELECT * { ?s ?p ?o }", "timeout=20", Endpoint.TSV).status());
+  }
+
+  @Test
+  void manyClientsStalledDownloadsLeaveRoomForALargeSort() throws Exception {
+    String query = "SELECT * { ?s ?p ?o }";
+    heaps.load(8_000, i -> "<urn:s%d> <urn:p> \"%d%s\" .".formatted(i, i, "x".repeat(900)));
+    for (int i = 0; i < 80; i++) {
+      sendAndStall(headOf(query).replace("Host:", "User-Agent: client" + i + "\r\nHost:"));
+    }
+
+    LeakCheck.awaitAtMost(90 << 20, () -> (long) heldBytes());
+    heaps.assertRows(8_000, heaps.patiently(_ -> heaps.select(query + " ORDER BY UCASE(?o)")));
   }
 
   @Test

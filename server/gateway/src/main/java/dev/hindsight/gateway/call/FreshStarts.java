@@ -54,7 +54,7 @@ final class FreshStarts {
           if (!beginsAgainAfter(lack)) {
             throw lack;
           }
-          exchange.answerWith(() -> {});
+          exchange.answerRoom().freeWith(() -> {});
           forget.run();
           job.runs().endRuns(false);
           job.endMemoryTurn();

@@ -287,6 +287,11 @@ final class ClientConnection extends ChannelDuplexHandler {
     }
   }
 
+  /** Whether the current response goes to disk, and so does not wait for its client. */
+  boolean isParking() {
+    return parked != null && parked.takesMore();
+  }
+
   void endParking() {
     if (parked != null) {
       parked.end();
@@ -374,12 +379,16 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   /** Waits until the client has taken enough of the response, or until {@link #wakeWriter}. */
   void awaitWritable(Consumer<Runnable> stalled) {
-    if (!channel.isWritable() && channel.isActive() && (parked == null || !parked.takesMore())) {
+    if (!channel.isWritable() && channel.isActive() && !isParking()) {
       quietMinutes = 0;
       CompletableFuture<Void> waiting = new CompletableFuture<>();
       writable = waiting;
       Fiber.await(waiting.copy().completeOnTimeout(null, STALL_MILLIS, TimeUnit.MILLISECONDS));
       if (!waiting.isDone()) {
+        if (current != null && channel.pipeline().get(ParkedAnswer.class) != null) {
+          // The disk takes no more, so the client sets the pace after all.
+          current.memory().linger();
+        }
         stalledOne = current;
         waiting.thenRun(() -> stalledOne = null);
         stalled.accept(() -> Fiber.await(waiting));

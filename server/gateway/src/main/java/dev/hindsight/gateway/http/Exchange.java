@@ -13,8 +13,6 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.TooLongHttpHeaderException;
-import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -30,7 +28,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +45,7 @@ public final class Exchange {
   /** In the last quarter of its time, a request is reviewed after each of so many parts of it. */
   private static final int REVIEW_PARTS = 32;
 
-  private static final int BRISK_ANSWER_SECONDS = 2;
   private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
-  private static final Pattern ABSOLUTE = Pattern.compile("(?i)https?://([\\w.:\\[\\]-]++)/?(.*)");
   private static final Pattern UTF_8_NAMES = Pattern.compile("(?i)\"?(utf-?8|us-ascii)\"?\\s*");
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
@@ -58,7 +53,7 @@ public final class Exchange {
   private final HttpRequest request;
   private final RequestBody body;
   private final Response response;
-  private final Recipient recipient;
+  private final AnswerRoom answerRoom;
   private final RequestMemory memory = RequestMemory.passing(MemoryAccount.PROCESS);
   private final RequestText text = new RequestText(this);
   private final long arrivalNanos = System.nanoTime();
@@ -78,7 +73,6 @@ public final class Exchange {
   private @Nullable String caller;
   private @Nullable Map<String, Object> notes;
   private Path scratch = TEMPORARY;
-  private Runnable releaseAnswer = () -> {};
   private Supplier<@Nullable HindsightException> review = () -> null;
 
   Exchange(ClientConnection connection, HttpRequest request, long unseenNanos) {
@@ -86,46 +80,18 @@ public final class Exchange {
     this.connection = connection;
     this.request = request;
     if (!request.uri().startsWith("/")) {
-      takeAbsoluteForm();
+      RequestFraming.takeAbsoluteForm(request);
     }
     body = new RequestBody(connection);
     response = new Response(connection, request, memory);
-    recipient = new Recipient(connection, this::parks);
-  }
-
-  private boolean parks(Object client) {
-    if (memory.isAnswering() || !loop().inEventLoop()) {
-      return connection.parkIfStalled(client, scratch, this::lingerUnlessBrisk);
-    }
-    boolean parks = !mayRefuse();
-    if (parks) {
-      connection.park(client, scratch);
-    }
-    return parks;
-  }
-
-  /** RFC 9112 has a server accept a whole URL as the target, and prefer its host to the header. */
-  private void takeAbsoluteForm() {
-    Matcher url = ABSOLUTE.matcher(request.uri());
-    if (url.matches()) {
-      request.headers().set(HttpHeaderNames.HOST, url.group(1));
-      request.setUri("/" + url.group(2));
-    }
+    answerRoom = new AnswerRoom(this);
   }
 
   void checkWellFormed() {
     Throwable cause = request.decoderResult().cause();
     if (cause != null) {
       connection.closeAfterResponse();
-      throw switch (cause) {
-        case TooLongHttpLineException _ ->
-            new HindsightException(
-                ErrorCode.URI_TOO_LONG, "the URL is over the limit of 1 MiB; use POST");
-        case TooLongHttpHeaderException _ ->
-            new HindsightException(
-                ErrorCode.REQUEST_TOO_LARGE, "the headers are over the limit of 64 KiB");
-        default -> new HindsightException(ErrorCode.BAD_REQUEST, "the request is not valid HTTP");
-      };
+      throw RequestFraming.malformed(cause);
     }
   }
 
@@ -135,45 +101,19 @@ public final class Exchange {
   }
 
   public Recipient recipient() {
-    return recipient;
+    return answerRoom.recipient;
   }
 
-  /** Names what frees the answer that begins now, and frees the one of an earlier attempt. */
-  public void answerWith(Runnable release) {
-    releaseAnswer.run();
-    recipient.endDownload();
-    releaseAnswer = release;
+  public AnswerRoom answerRoom() {
+    return answerRoom;
   }
 
-  /**
-   * Finds room for a long answer, or refuses it. While others' answers hold most of the memory, a
-   * client's first goes by way of the disk.
-   */
-  public void beginDownload(long bytes) {
-    if (!mayRefuse() || !memory.isCrowdedOut()) {
-      recipient.beginDownload(bytes);
-    } else if (recipient.isFirst() && ParkedAnswer.hasRoom(recipient.client(), scratch)) {
-      connection.park(recipient.client(), scratch);
-    } else {
-      throw MemoryAccount.spent();
-    }
-  }
-
-  /** Begins a long answer, whose client sets the pace from now on. */
-  public void beginAnswer(long roomBytes) {
-    memory.beginAnswer(roomBytes);
+  void makeWayForTexts() {
     text.makeWay();
-    if (memory.chargedBytes() > memory.limitBytes() / 8) {
-      // One such answer is no crowd, and others may wait for it unless it is read slowly.
-      lingerUnlessBrisk();
-    } else {
-      memory.linger();
-    }
   }
 
-  private void lingerUnlessBrisk() {
-    memory.pass();
-    loop().schedule(memory::linger, BRISK_ANSWER_SECONDS, TimeUnit.SECONDS);
+  Path scratch() {
+    return scratch;
   }
 
   /** Names the folder in which a long body may wait. */
@@ -339,34 +279,9 @@ public final class Exchange {
 
   /** The body as it comes, of any length. Reading it waits. */
   public InputStream stream() {
-    requireLength();
+    RequestFraming.requireLength(request);
     response.inviteBody();
     return body;
-  }
-
-  /** Netty would take the body to be empty: a PUT would empty its graph, an update do nothing. */
-  private void requireLength() {
-    if (!hasLength()) {
-      throw new HindsightException(ErrorCode.BAD_REQUEST, "a body needs Content-Length or chunks");
-    }
-  }
-
-  private boolean hasLength() {
-    return HttpUtil.isContentLengthSet(request) || HttpUtil.isTransferEncodingChunked(request);
-  }
-
-  /**
-   * Most DELETEs have neither a length nor a body, but Node.js sends a body with no length. A proxy
-   * passes on only the head of that, which then looks like any other. So both are refused.
-   */
-  private boolean isDeleteWithHiddenBody() {
-    return method().equals("DELETE")
-        && !hasLength()
-        && (!mediaType().isEmpty()
-            || header(HttpHeaderNames.CONTENT_ENCODING) != null
-            || HttpUtil.is100ContinueExpected(request)
-            || isProxied()
-            || connection.hasTrailingBytes());
   }
 
   /** Whether a proxy says that it has passed this request on. */
@@ -378,8 +293,8 @@ public final class Exchange {
   public byte[] bytes() {
     // A form's fields may all be in the URL.
     if (method().equals("POST") && !mediaType().equals(FORM)) {
-      requireLength();
-    } else if (isDeleteWithHiddenBody()) {
+      RequestFraming.requireLength(request);
+    } else if (RequestFraming.isDeleteWithHiddenBody(request, this)) {
       connection.closeAfterResponse();
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
@@ -568,7 +483,7 @@ public final class Exchange {
     if (connection.isClosing()) {
       connection.timer.disarmIfClear();
     }
-    answerWith(() -> {});
+    answerRoom.freeWith(() -> {});
     connection.endParking();
     memory.close();
     text.makeWay();

@@ -54,7 +54,7 @@ public abstract sealed class Answer implements ResultSink
     this.exchange = exchange;
     this.contentType = contentType;
     buffers = exchange.memory().open();
-    exchange.answerWith(this::release);
+    exchange.answerRoom().freeWith(this::release);
   }
 
   abstract void start(Output out);
@@ -182,8 +182,7 @@ public abstract sealed class Answer implements ResultSink
             + ROOM_PER_BUFFER_BYTE
                 * Math.max(longestTextBytes, grownBytes - Output.MAX_SPARE_BYTES);
     // Its connection holds a copy of what is sent.
-    exchange.beginDownload(exchange.memory().heldBytes() + room + grownBytes);
-    exchange.beginAnswer(room);
+    exchange.answerRoom().begin(exchange.memory().heldBytes() + room + grownBytes, room);
   }
 
   /** Called only when some of the answer is about to be sent. */

@@ -94,8 +94,7 @@ class CallMemoryTest extends OnOneCall {
         call -> {
           Exchange exchange = call.exchange();
           exchange.memory().hold().insist(limit / 4 * 3);
-          exchange.recipient().beginDownload(limit / 4 * 3);
-          exchange.beginAnswer(0);
+          exchange.answerRoom().begin(limit / 4 * 3, 0);
           begun.countDown();
           for (int sent = 0; sent < parts; sent++) {
             exchange.response().part(part, part.length);
