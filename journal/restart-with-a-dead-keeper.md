@@ -11,4 +11,6 @@ Only an operator knows that c's disk is gone for good. Starting c on an empty fo
 
 A keeper with a full disk can still say what it has, so it [no longer holds up a start](bugs/one-full-disk-blocks-the-restart.md). Nor does a dead one while more than half of the stores are whole. Nor does one dead keeper of four, six or eight: it and a minority of old disks are still fewer than a majority. For three, `RestartScenesTest.oneDeadKeeperOfThreeIsNotWaitedFor` is expected to fail.
 
-With more than half of the stores down, the others take no writes. If they did, the ledger could then lose its disks and start from the other half, without those writes. The same holds for a revocation, which is refused: `aTokenCanBeRevokedWhileMostStoresAreDown` is expected to fail.
+With more than half of the stores down, the others take no writes. If they did, the ledger could then lose its disks and start from the other half, without those writes. The same holds for a revocation, which [gateways enforce](bugs/token-outlives-a-refused-revocation.md) but do not acknowledge.
+
+**Turned down: letting gateways vouch for c.** With [their marks](high-water-marks.md), run 2 would need the gateways to be put back too. But the promises assume nothing of gateways' disks, and in 0.4.0 that run waits and loses nothing. So this would trade a wait with an explicit error, which the promises allow, for a new wrong answer. It would also take every gateway, and a dead machine often has one.

@@ -169,7 +169,9 @@ public final class Gateway implements AutoCloseable {
     AccessNews news =
         new AccessNews(
             network,
+            gateways,
             ledger,
+            callers.pendingRevocations(),
             catalog -> {
               running.stopWhereAccessEnded();
               callers.heard(catalog);
@@ -257,7 +259,7 @@ public final class Gateway implements AutoCloseable {
             metrics,
             audit,
             strays,
-            () -> AccessNews.tell(network, gateways),
+            news,
             settings.graphBase());
     try {
       server =

@@ -34,6 +34,7 @@ public final class Callers {
   private final Policies policies;
   private final Users users;
   private final KeySalts salts;
+  private final PendingRevocations pending;
   private final Standings standings = new Standings();
   private final @Nullable RootToken root;
 
@@ -47,6 +48,7 @@ public final class Callers {
     this.policies = policies;
     root = rootHash == null ? null : new RootToken(ledger, rootHash, folder);
     tokens = new Tokens(ledger, root);
+    pending = new PendingRevocations(ledger, folder.resolve("pending-revocations"));
     users = new Users(ledger);
     salts = new KeySalts(ledger, tokens, rootHash);
   }
@@ -87,6 +89,10 @@ public final class Callers {
 
   public KeySalts salts() {
     return salts;
+  }
+
+  public PendingRevocations pendingRevocations() {
+    return pending;
   }
 
   public Tokens tokens() {
@@ -222,6 +228,11 @@ public final class Callers {
     }
     if (standing == null) {
       throw Tokens.unknown();
+    }
+    if (!pending.all().isEmpty()
+        && grounds(caller, catalog).stream().anyMatch(ground -> pending.changes(ground.key()))) {
+      // A 401 would say that no gateway will ever take it again.
+      throw new HindsightException(ErrorCode.NOT_READY, "the token is being revoked");
     }
     return standing.rights();
   }

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 final class RootTerm {
   private static final Logger LOG = LoggerFactory.getLogger(RootTerm.class);
   private static final SealedFile FILE = new SealedFile("root term", 1);
-  private static final String SETTING = "root-term/v1";
+  static final String SETTING = "root-term/v1";
 
   private @Nullable String own;
 

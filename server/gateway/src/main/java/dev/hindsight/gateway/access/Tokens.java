@@ -258,8 +258,9 @@ public final class Tokens {
     }
   }
 
-  /** Ends a token, and unless {@code keepMade}, all that came from it. It waits. */
-  public void revoke(Caller caller, Rights rights, Catalog catalog, String name, boolean keepMade) {
+  /** The settings that end a token, and unless {@code keepMade}, all that came from it. */
+  public List<Change.Setting> revoking(
+      Caller caller, Rights rights, Catalog catalog, String name, boolean keepMade) {
     if (name.equals(Grant.ROOT.name()) && root != null) {
       rights.requireAdmin();
       if (caller.isRoot()) {
@@ -267,8 +268,7 @@ public final class Tokens {
             ErrorCode.CONFLICT,
             "revoke the root token with another that has admin on '*', so that one is left");
       }
-      setAll(root.endingAll(catalog));
-      return;
+      return root.endingAll(catalog).toList();
     }
     NavigableMap<String, Token> named = named(name, keepMade, rights, catalog);
     if (named.isEmpty()) {
@@ -287,14 +287,12 @@ public final class Tokens {
           "your own token came from %s, and would end with it; use another, or keep-made"
               .formatted(name));
     }
-    setAll(
-        named.descendingKeySet().stream()
-            .map(
-                hash ->
-                    keepMade ? new Change.Setting(ENDED_PREFIX + hash, "ended") : removing(hash)));
+    return named.descendingKeySet().stream()
+        .map(hash -> keepMade ? new Change.Setting(ENDED_PREFIX + hash, "ended") : removing(hash))
+        .toList();
   }
 
-  /** Tells what {@link #revoke} would end last from a later token. Empty if there is none. */
+  /** Tells what {@link #revoking} would end last from a later token. Empty if there is none. */
   public String targetOf(String name, boolean keepMade, Rights rights, Catalog catalog) {
     return named(name, keepMade, rights, catalog).keySet().stream().findFirst().orElse("");
   }
@@ -354,10 +352,10 @@ public final class Tokens {
     return new Change.Setting(KEY_PREFIX + hash, "");
   }
 
-  /** In order. */
-  private void setAll(Stream<Change.Setting> settings) {
+  /** In order. It waits. */
+  public void setAll(List<Change.Setting> settings) {
     boolean begun = false;
-    for (Change.Setting setting : settings.toList()) {
+    for (Change.Setting setting : settings) {
       try {
         set(setting);
       } catch (HindsightException failure) {

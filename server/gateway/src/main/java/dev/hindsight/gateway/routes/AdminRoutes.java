@@ -1,9 +1,14 @@
 package dev.hindsight.gateway.routes;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.AccessNews;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.TokenOrder;
 import dev.hindsight.gateway.access.Tokens;
@@ -21,14 +26,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * Shapes and their plans, predicates and tokens.
  *
- * @param tellGateways returns once they have heard of a revocation
+ * @param news tells the other gateways of a revocation
  */
 record AdminRoutes(
-    Learner learner, ClusterShapes anywhere, Runnable tellGateways, ConcealedNames predicateNames) {
+    Learner learner, ClusterShapes anywhere, AccessNews news, ConcealedNames predicateNames) {
   private static final long USUAL_SEARCH_MILLIS = 30_000;
   private static final int MAX_PREDICATES = 1000;
 
@@ -117,6 +123,37 @@ record AdminRoutes(
         .toList();
   }
 
+  private void revoke(Call call, Rights rights, String name) {
+    Tokens tokens = call.backend().callers().tokens();
+    Catalog catalog = call.catalog();
+    call.backend().callers().salts().noteEarlierTokens(catalog);
+    boolean keepMade = call.parameters().flag("keep-made");
+    IdempotencyKey key =
+        IdempotencyKey.ofAdministration(call, () -> "revoke " + keepMade + " " + name);
+    String target = tokens.targetOf(name, keepMade, rights, catalog);
+    Supplier<List<Change.Setting>> ending =
+        () -> tokens.revoking(call.caller(), rights, catalog, name, keepMade);
+    List<Change.Setting> pending = List.of();
+    try {
+      key.endOnce(target, () -> tokens.setAll(ending.get()));
+    } catch (HindsightException failure) {
+      if (failure.code().httpStatus() != 503
+          || catalog.level() < Release.SECOND_LEVEL
+          || key.mayBeForAnother(target)) {
+        throw failure;
+      }
+      pending = ending.get();
+      call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+      throw new HindsightException(
+          ErrorCode.WRITE_OUTCOME_UNKNOWN,
+          "the gateways that answer now refuse the token, but the ledger could not record that, as while over half of the stores are down; they keep trying",
+          failure);
+    } finally {
+      // It may be in force even if it is not acknowledged.
+      news.announce(pending);
+    }
+  }
+
   void tokens(Call call) {
     Exchange exchange = call.exchange();
     Tokens tokens = call.backend().callers().tokens();
@@ -124,18 +161,7 @@ record AdminRoutes(
     List<String> path = Route.segments(exchange, 1);
     if (!path.isEmpty()) {
       exchange.allow("DELETE");
-      call.backend().callers().salts().noteEarlierTokens(call.catalog());
-      try {
-        String name = path.getFirst();
-        boolean keepMade = call.parameters().flag("keep-made");
-        IdempotencyKey.ofAdministration(call, () -> "revoke " + keepMade + " " + name)
-            .endOnce(
-                tokens.targetOf(name, keepMade, rights, call.catalog()),
-                () -> tokens.revoke(call.caller(), rights, call.catalog(), name, keepMade));
-      } finally {
-        // It may be in force even if it is not acknowledged.
-        tellGateways.run();
-      }
+      revoke(call, rights, path.getFirst());
       exchange.response().json(200, Map.of("revoked", path.getFirst()));
       return;
     }

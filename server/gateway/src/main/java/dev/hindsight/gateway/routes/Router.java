@@ -2,6 +2,7 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.AccessNews;
 import dev.hindsight.gateway.access.Origins;
 import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.access.Right;
@@ -54,7 +55,7 @@ public final class Router implements Consumer<Exchange> {
       Metrics metrics,
       AuditLog audit,
       StrayGraphs strays,
-      Runnable tellGateways,
+      AccessNews news,
       String graphBase) {
     this.backend = backend;
     this.policies = policies;
@@ -69,7 +70,7 @@ public final class Router implements Consumer<Exchange> {
     this.changes = changes;
     sparql = new SparqlRoutes(learner, forwarder, copies);
     graphs = new GraphRoutes(graphBase, readiness);
-    admin = new AdminRoutes(learner, shapes, tellGateways, ConcealedNames.ofPredicates());
+    admin = new AdminRoutes(learner, shapes, news, ConcealedNames.ofPredicates());
   }
 
   @Override

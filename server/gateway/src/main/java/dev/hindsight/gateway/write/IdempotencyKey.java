@@ -214,17 +214,27 @@ public final class IdempotencyKey {
   public void endOnce(String target, Runnable end) {
     once(
         () -> {
-          if (!isGiven() || !hadOtherTarget(target)) {
+          if (!isGiven() || !hadOtherTarget(target, !target.isEmpty())) {
             end.run();
           }
         });
   }
 
-  private boolean hadOtherTarget(String target) {
+  /** For a try that has failed: whether an earlier one may have had another target. */
+  public boolean mayBeForAnother(String target) {
+    try {
+      return isGiven() && hadOtherTarget(target, false);
+    } catch (HindsightException failure) {
+      // A ledger that cannot settle entries still says so if it knows the key.
+      return failure.code() != ErrorCode.WRITE_NOT_APPLIED;
+    }
+  }
+
+  private boolean hadOtherTarget(String target, boolean notesIt) {
     String intent = TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target;
     Writer writer = call.backend().writer();
     try {
-      if (target.isEmpty()) {
+      if (!notesIt) {
         Fiber.await(writer.recall(intent));
       } else {
         Fiber.await(writer.write(Write.EMPTY.withIdempotencyKey(intent)));

@@ -147,7 +147,7 @@ public final class Leader {
                 earlier instanceof Outcome.Duplicate first
                     ? Announcer.announce(setup, machine, machine.catalog().version())
                         .thenApply(known -> known ? acknowledgements.lessConfirmed(first) : refusal)
-                    : CompletableFuture.completedFuture(refusal));
+                    : CompletableFuture.completedFuture(earlier));
   }
 
   /** Gives the index of an entry that is made after the call, once it is committed. */

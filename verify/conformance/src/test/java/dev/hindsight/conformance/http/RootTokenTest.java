@@ -102,13 +102,13 @@ class RootTokenTest {
   }
 
   @Test
-  void aRevocationThatNoStoreCanKeepIsRefusedAndItsRepeatEndsEveryRootToken() {
+  void aRevocationThatNoStoreCanKeepIsNotAcknowledgedAndItsRepeatEndsEveryRootToken() {
     Client first = rootOfNewGateway(BY_HAND);
     Client second = cluster.gateway("another-root", List.of(), List.of());
     Client heir = heirOn(second, "another-root");
     cluster.isolate("a", "b");
-    assertEquals("503 WRITE_NOT_APPLIED", heir.send("DELETE", "/tokens/root").problem());
-    first.get("/tokens").ok();
+    assertEquals("503 WRITE_OUTCOME_UNKNOWN", heir.send("DELETE", "/tokens/root").problem());
+    assertEquals("503 NOT_READY", second.token("another-root").get("/tokens").problem());
 
     cluster.networks.heal();
     heir.send("DELETE", "/tokens/root").ok();
