@@ -33,6 +33,7 @@ public sealed interface Command {
    *     INVALID}
    * @param homeless graphs that the write took to have no home; refused as {@code GRAPH_HOME} if
    *     one has
+   * @param claimed the graphs of a load that lie under its new claims, or null if any may
    */
   record Commit(
       CommitRecord record,
@@ -41,7 +42,8 @@ public sealed interface Command {
       @Nullable ReadSet reads,
       String idempotencyKey,
       List<Term> homeless,
-      UnplacedDeletes unplaced)
+      UnplacedDeletes unplaced,
+      @Nullable NameFilter claimed)
       implements Command {
     /** Parts a key from others, under which an earlier try may have been recorded. */
     public static final String ALIAS = "|";
@@ -64,7 +66,7 @@ public sealed interface Command {
         List<Holder> holders,
         @Nullable ReadSet reads,
         String idempotencyKey) {
-      this(record, epoch, holders, reads, idempotencyKey, List.of(), UnplacedDeletes.NONE);
+      this(record, epoch, holders, reads, idempotencyKey, List.of(), UnplacedDeletes.NONE, null);
     }
 
     /** Whether no replica holds the write yet, and its record carries every shard's batch. */

@@ -271,7 +271,8 @@ final class Attempt {
         write.reads(),
         write.idempotencyKey(),
         split.homeless(shared.copies),
-        split.unplacedDeletes());
+        split.unplacedDeletes(),
+        split.claimed);
   }
 
   private void submit(Round round) {

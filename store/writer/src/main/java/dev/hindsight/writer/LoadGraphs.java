@@ -7,6 +7,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.NameFilter;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,7 @@ final class LoadGraphs {
 
   private Catalog catalog;
   private @Nullable GraphHomes lastTried;
+  private @Nullable NameFilter contested;
   private Homes homes;
   private long nameBytes;
   private boolean complete = true;
@@ -180,18 +182,21 @@ final class LoadGraphs {
     split.describe(
         (now, record) -> {
           planned.requireNoRival(seen.homes(), now.homes());
-          outrunRivals(now.homes());
+          split.claimed = namesIfContested(now.homes());
           planned.addTo(record);
           renewClaims(now, record);
         });
   }
 
-  /** A steady rival would have the ledger refuse every try, so the claims then go first. */
-  private void outrunRivals(GraphHomes now) {
-    if (lastTried != null && planned.rivals(lastTried, now).findAny().isPresent()) {
-      planned.requireNoRival(now, claims.claimNow(planned.all()).homes());
+  /** Without them the ledger refuses for any rival's graph, and a steady rival spoils every try. */
+  private @Nullable NameFilter namesIfContested(GraphHomes now) {
+    if (contested == null
+        && lastTried != null
+        && planned.rivals(lastTried, now).findAny().isPresent()) {
+      contested = planned.filterWith(names.keySet());
     }
     lastTried = now;
+    return contested;
   }
 
   /** The load itself may empty their store. */

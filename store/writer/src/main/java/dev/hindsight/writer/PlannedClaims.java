@@ -3,17 +3,16 @@ package dev.hindsight.writer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
-import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.NameFilter;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -25,12 +24,13 @@ import java.util.stream.Stream;
  */
 final class PlannedClaims {
   /** 8 MiB, with which one check in 10,000 fails needlessly after a million names. */
-  private static final int FILTER_BITS = 1 << 26;
+  private static final int MAGNITUDE = 26;
 
-  private static final int PROBES = 3;
+  /** 2 MiB, which fit in a command. Its one mistake in 200 costs only another try. */
+  private static final int SENT_MAGNITUDE = 24;
 
   private final List<GraphHomes.Claim> claims = new ArrayList<>();
-  private final BitSet forgotten = new BitSet();
+  private final NameFilter forgotten = new NameFilter(MAGNITUDE);
 
   void add(List<GraphHomes.Claim> more) {
     claims.addAll(more);
@@ -53,13 +53,13 @@ final class PlannedClaims {
   /** Notes a graph of the load whose name is not kept. */
   void forget(Term graph) {
     if (!claims.isEmpty()) {
-      bitsOf(graph).forEach(forgotten::set);
+      forgotten.add(graph);
     }
   }
 
   /** Fails if a forgotten graph may have got a home in another store between two catalogs. */
   void requireNoRival(GraphHomes earlier, GraphHomes later) {
-    if (rivals(earlier, later).anyMatch(graph -> bitsOf(graph).allMatch(forgotten::get))) {
+    if (rivals(earlier, later).anyMatch(forgotten::mayHave)) {
       throw new HindsightException(
           ErrorCode.CONFLICT,
           "a graph of the load got its home in another store meanwhile; load again");
@@ -78,13 +78,10 @@ final class PlannedClaims {
         .map(Map.Entry::getKey);
   }
 
-  List<GraphHomes.Claim> all() {
-    return List.copyOf(claims);
-  }
-
-  private static IntStream bitsOf(Term graph) {
-    long hash = Digests.hashOf(graph);
-    return IntStream.range(0, PROBES)
-        .map(probe -> (int) (hash + probe * (hash >>> 32 | 1)) & (FILTER_BITS - 1));
+  /** The forgotten graphs and some more, for the ledger. */
+  NameFilter filterWith(Set<Term> known) {
+    NameFilter sent = forgotten.foldedTo(SENT_MAGNITUDE);
+    known.forEach(sent::add);
+    return sent;
   }
 }

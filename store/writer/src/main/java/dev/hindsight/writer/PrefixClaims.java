@@ -59,14 +59,9 @@ final class PrefixClaims {
       if (claims.isEmpty()) {
         return catalog;
       }
-      catalog = claimNow(claims);
+      Fiber.await(claim(claims, Write.EMPTY));
+      catalog = Fiber.await(committer.catalogs().snapshot());
     }
-  }
-
-  /** Commits some claims by themselves, and gives a catalog that has them. It blocks. */
-  Catalog claimNow(List<GraphHomes.Claim> claims) {
-    Fiber.await(claim(claims, Write.EMPTY));
-    return Fiber.await(committer.catalogs().snapshot());
   }
 
   /** The next claims toward room for the same, if a catalog lacks it. */

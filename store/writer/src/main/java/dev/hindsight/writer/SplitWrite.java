@@ -13,6 +13,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.NameFilter;
 import dev.hindsight.ledger.UnplacedDeletes;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.writer.protocol.BulkMark;
@@ -78,6 +79,9 @@ final class SplitWrite {
   private final Map<Integer, Draft> drafts = new TreeMap<>();
   private final Set<Term> homeless = new LinkedHashSet<>();
   final UnplacedDeletes.Builder unplaced = new UnplacedDeletes.Builder();
+
+  /** A load's graphs under its new claims, if the ledger needs them. */
+  @Nullable NameFilter claimed;
 
   /** The mask of the stores of which it clears a number of quads that it does not know. */
   private long uncounted;

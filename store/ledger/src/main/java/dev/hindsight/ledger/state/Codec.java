@@ -12,6 +12,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.ById;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Coverage;
+import dev.hindsight.ledger.NameFilter;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.ShardCommits;
@@ -32,6 +33,9 @@ public final class Codec {
 
   /** Added to the form of a commit's reads if it ends with {@link UnplacedDeletes}. */
   private static final int HAS_UNPLACED = 4;
+
+  /** The same for a {@link NameFilter} after those. */
+  private static final int HAS_CLAIMED = 8;
 
   private Codec() {}
 
@@ -151,11 +155,13 @@ public final class Codec {
   private static void commit(Encoder out, Command.Commit commit) {
     commit.record().encode(out);
     ReadSet reads = commit.reads();
+    NameFilter claimed = commit.claimed();
     out.number(commit.epoch())
         .list(commit.holders(), Codec::holder)
         .number(
             (reads == null ? 0 : reads.hasAccess() ? 3 : 2)
-                + (commit.unplaced().isEmpty() ? 0 : HAS_UNPLACED));
+                + (commit.unplaced().isEmpty() ? 0 : HAS_UNPLACED)
+                + (claimed == null ? 0 : HAS_CLAIMED));
     if (reads != null) {
       reads.encode(out);
       if (reads.hasAccess()) {
@@ -166,12 +172,15 @@ public final class Codec {
     if (!commit.unplaced().isEmpty()) {
       commit.unplaced().encode(out);
     }
+    if (claimed != null) {
+      claimed.encode(out);
+    }
   }
 
   static Command.Commit commit(byte[] carried, CommitRecord record, Decoder in) {
     long epoch = in.number();
     List<Command.Holder> holders = in.list(Codec::holder);
-    int form = in.below(2 * HAS_UNPLACED);
+    int form = in.below(2 * HAS_CLAIMED);
     return new Command.Commit(
         record.carrying(carried),
         epoch,
@@ -184,7 +193,8 @@ public final class Codec {
         },
         in.string(),
         in.list(Decoder::term),
-        form < HAS_UNPLACED ? UnplacedDeletes.NONE : UnplacedDeletes.decode(in));
+        (form & HAS_UNPLACED) == 0 ? UnplacedDeletes.NONE : UnplacedDeletes.decode(in),
+        form < HAS_CLAIMED ? null : NameFilter.decode(in));
   }
 
   /** Those up to the end of the input. */

@@ -11,6 +11,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.CommitNotes.HomeChange;
+import dev.hindsight.ledger.NameFilter;
 import dev.hindsight.ledger.VersionSpan;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The versions at which graphs and prefixes got their homes. The catalog has only the result. */
 final class HomeChanges {
@@ -84,12 +86,13 @@ final class HomeChanges {
    * Whether another store may have got a graph under one of these claims after a version. A load
    * that makes them does not list its graphs under them, and has ruled out all earlier homes.
    */
-  boolean mayContest(List<GraphHomes.Claim> claims, long after) {
+  boolean mayContest(List<GraphHomes.Claim> claims, @Nullable NameFilter among, long after) {
     return !claims.isEmpty()
         && mayHaveAny(
             after,
             change ->
                 change.kind() == HomeChange.Kind.GRAPH
+                    && (among == null || among.mayHave(change.name()))
                     && claims.stream()
                         .anyMatch(claim -> claim.mayContest(change.name(), change.store())));
   }

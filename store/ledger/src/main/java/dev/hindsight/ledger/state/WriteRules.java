@@ -89,7 +89,7 @@ final class WriteRules {
     }
     if (commit.homeless().stream().anyMatch(graph -> books.catalog.home(graph) >= 0)
         || books.homeChanges.mayHavePlaced(newDigests(commit), record.id().begin())
-        || books.homeChanges.mayContest(newClaims(record), record.id().begin())) {
+        || books.homeChanges.mayContest(newClaims(record), commit.claimed(), record.id().begin())) {
       return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");
     }
     if (books.catalog.hasWithdrawn(record)) {

@@ -209,7 +209,8 @@ class LedgerStateTest {
                 null,
                 "",
                 List.of(iri("g")),
-                UnplacedDeletes.NONE)));
+                UnplacedDeletes.NONE,
+                null)));
   }
 
   @Test

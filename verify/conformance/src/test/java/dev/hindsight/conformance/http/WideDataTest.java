@@ -7,14 +7,13 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.Main;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Data with very many graphs or predicates. */
 class WideDataTest extends OnSmallCluster {
@@ -235,36 +234,36 @@ class WideDataTest extends OnSmallCluster {
   void aLoadThatClaimsAPrefixCommitsBesideASteadyRivalUnderIt(@TempDir Path folder)
       throws Exception {
     try (SmallCluster own = new SmallCluster(folder)) {
-      loadBesideARival(own, _ -> {}).ok();
+      loadBesideARival(own, made -> "urn:long:r" + made).ok();
     }
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void andKeepsNoPrefixIfItThenFails(@TempDir Path folder) throws Exception {
+  void andKeepsNoPrefixIfThatTakesOneOfItsGraphsInTheLastMoment(@TempDir Path folder)
+      throws Exception {
     try (SmallCluster own = new SmallCluster(folder)) {
       Client.Reply reply =
-          loadBesideARival(
-              own, rival -> rival.with("Idempotency-Key", "k").update("INSERT DATA {}"));
-      assertTrue(
-          reply.status() == 200 || own.ledger().snapshot().join().homes().claims().isEmpty());
+          loadBesideARival(own, made -> made == 2 ? longName(9000) : "urn:long:r" + made);
+      assertEquals("409 CONFLICT", reply.problem());
+      assertEquals(List.of(), own.ledger().snapshot().join().homes().claims());
     }
   }
 
-  /** The rival makes a graph before each commit of the load, until it has lost the prefix. */
-  private static Client.Reply loadBesideARival(SmallCluster own, Consumer<Client> onceItHasLost) {
+  private static String longName(int number) {
+    return "urn:long:" + number + "x".repeat(4000);
+  }
+
+  /** The rival makes a graph before each commit of the load, so the prefix must still be free. */
+  private static Client.Reply loadBesideARival(SmallCluster own, IntFunction<String> names) {
     Client rival = own.gateway();
-    AtomicInteger made = new AtomicInteger();
+    List<Integer> answers = new CopyOnWriteArrayList<>();
     Runnable makeGraph =
-        () -> {
-          String graph = "/data?store=a&graph=urn:long:r" + made.incrementAndGet();
-          if (rival.send("PUT", graph, "text/turtle", "[] a [] .").status() == 409) {
-            onceItHasLost.accept(rival);
-          }
-        };
+        () ->
+            answers.add(OnTwoClusters.insert(rival, "a", names.apply(answers.size() + 1)).status());
     own.toLedger = network -> new BeforeCommits(network, makeGraph);
-    String quads =
-        lines(11_000, i -> "<urn:s> <urn:p> <urn:o> <urn:long:" + i + "x".repeat(4000) + ">");
-    return loadQuads(own.gateway().with("Idempotency-Key", "k"), quads);
+    String quads = lines(11_000, i -> "<urn:s> <urn:p> <urn:o> <" + longName(i) + ">");
+    Client.Reply reply = loadQuads(own.gateway(), quads);
+    assertEquals(Set.of(200), Set.copyOf(answers));
+    return reply;
   }
 }
