@@ -47,7 +47,8 @@ final class ChainWriter {
       appendBatch(line, stream);
       line = stream.nextLine();
     }
-    if (head.millis() < stream.askedMillis()) {
+    // Also an earlier time, since the last may have come from a clock that was ahead.
+    if (head.millis() != stream.askedMillis()) {
       move(head.asOf(stream.askedMillis()));
     }
   }
@@ -74,7 +75,7 @@ final class ChainWriter {
       if (start == 0) {
         Folders.sync(Chain.changesIn(chain.folder()));
       }
-      long millis = Math.max(head.millis(), through == stream.through() ? stream.askedMillis() : 0);
+      long millis = through == stream.through() ? stream.askedMillis() : head.millis();
       move(new Head(through, millis, file, channel.position(), earlierBytes, head.eras()));
     }
   }

@@ -172,7 +172,8 @@ final class Follower {
     if (state.version() >= goal.through()
         && state.keysThrough() == state.version()
         && goal.includes(state.era(), state.version())) {
-      if (state.version() == goal.through() && goal.millis() > state.millis() + IDLE_MILLIS) {
+      if (state.version() == goal.through()
+          && Math.abs(goal.millis() - state.millis()) > IDLE_MILLIS) {
         steps.noteTime(state, goal);
       }
       return false;

@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.core.Slice;
-import dev.hindsight.ledger.CommitNotes;
-import dev.hindsight.node.config.Usage;
 import dev.hindsight.rdf.LastRows;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -54,45 +52,31 @@ final class SavedVersion implements AutoCloseable {
 
   private Backup readChanges(long through, Instant latest) throws IOException {
     ManifestEditor editor = new ManifestEditor(chain.base());
+    ChainReader reader = new ChainReader(chain);
+    TimeCut cut = new TimeCut(through, latest);
     long version =
-        new ChainReader(chain)
-            .read(
-                chain.base().version(),
-                through,
-                new Source.Visitor() {
-                  private Instant previous = Instant.MIN;
+        reader.read(
+            chain.base().version(),
+            through,
+            new Source.Visitor() {
 
-                  @Override
-                  public boolean takes(long next, Instant time) {
-                    if (time.isAfter(latest) && through - next >= CommitNotes.EXACT_TIMES) {
-                      requireUnrounded(previous, latest, time);
-                    }
-                    previous = time;
-                    return !time.isAfter(latest);
-                  }
+              @Override
+              public boolean takes(long next, Instant time) {
+                return cut.takes(next, time);
+              }
 
-                  @Override
-                  public void line(ChangeLine line) {
-                    editor.take(line);
-                    if (line.isQuad()) {
-                      String quad = line.quad();
-                      named.set(bitOf(quad));
-                      add(quad, ++count << 1 | (line.kind() == ChangeLine.Kind.DELETE ? 1 : 0));
-                    }
-                  }
-                });
+              @Override
+              public void line(ChangeLine line) {
+                editor.take(line);
+                if (line.isQuad()) {
+                  String quad = line.quad();
+                  named.set(bitOf(quad));
+                  add(quad, ++count << 1 | (line.kind() == ChangeLine.Kind.DELETE ? 1 : 0));
+                }
+              }
+            });
+    cut.confirm(reader, version);
     return version == chain.base().version() ? chain.base() : editor.at(version);
-  }
-
-  /** Writes that were old when they were saved all have the last time of their second. */
-  private static void requireUnrounded(Instant lastTaken, Instant wanted, Instant firstLeft) {
-    long second = wanted.getEpochSecond();
-    Usage.require(
-        wanted.getNano() == 0
-            || firstLeft.getEpochSecond() > second
-            || lastTaken.getEpochSecond() == second,
-        "the backup may have the times of that second's writes only rounded; give --to %s or %s, or a version"
-            .formatted(Instant.ofEpochSecond(second), Instant.ofEpochSecond(second + 1)));
   }
 
   private static int bitOf(String quad) {

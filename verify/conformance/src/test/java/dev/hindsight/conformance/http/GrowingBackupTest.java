@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.conformance.Shell;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.SealedFile;
 import dev.hindsight.gateway.access.Grant;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.access.SignOn;
@@ -81,6 +83,26 @@ class GrowingBackupTest extends OnTwoClusters {
     write(other, 2).ok();
     assertEquals(export(primary), export(other));
     assertSameHomes();
+  }
+
+  @Test
+  void aTimeFromAClockThatWasAheadIsTakenBack() throws IOException {
+    save();
+    write(primary, 1).ok();
+    save();
+    Path file = saved.resolve("changes").resolve("head");
+    SealedFile head = new SealedFile("backup head", 1);
+    List<Long> numbers = new ArrayList<>();
+    for (Decoder in = head.read(file); in.hasMore(); ) {
+      numbers.add(in.number());
+    }
+    numbers.set(numbers.size() - 4, Instant.parse("2999-01-01T00:00:00Z").toEpochMilli());
+    head.write(file, out -> numbers.forEach(out::number));
+    assertTrue(Shell.run("restore", saved, "--list").toString().contains("2999-"));
+
+    save();
+
+    assertFalse(Shell.run("restore", saved, "--list").toString().contains("2999-"));
   }
 
   @Test
