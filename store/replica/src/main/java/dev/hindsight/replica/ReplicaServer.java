@@ -5,13 +5,11 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.keeper.Keeper;
 import dev.hindsight.ledger.keeper.Replicas;
 import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -310,7 +308,8 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
           Blocking.call(ASIDE, () -> ChangeFiles.read(changesOf(shard, read.history()), read));
       case ReplicaRequest.Count count ->
           open(shard, count.history(), count.version(), count.lastCommit())
-              .thenCompose(view -> Blocking.call(ASIDE, () -> count(view, count.predicates())));
+              .thenCompose(
+                  view -> Blocking.call(ASIDE, () -> PredicateCounts.of(view, count.predicates())));
       case ReplicaRequest.Probe _ -> {
         HostedShard.Life life = lifeOf(shard);
         Replica replica = life.replica();
@@ -385,21 +384,6 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
           "the folder of shard id " + shard + " on " + self + " may be of another cluster");
     }
     return folders.of(shard);
-  }
-
-  private static byte[] count(ShardView view, List<Term> predicates) {
-    try (view) {
-      Encoder counts = new Encoder();
-      ShardView.Cursor cursor = view.cursor();
-      for (Term predicate : predicates) {
-        int id = view.find(predicate.bytes(), 0, predicate.bytes().length);
-        if (id != ShardView.ANY) {
-          cursor.seekQuads(ShardView.ANY, id, ShardView.ANY, null);
-        }
-        counts.number(id == ShardView.ANY ? 0 : cursor.skipAll());
-      }
-      return counts.toBytes();
-    }
   }
 
   private static CompletableFuture<byte[]> handle(HostedShard.Life life, ReplicaRequest request) {

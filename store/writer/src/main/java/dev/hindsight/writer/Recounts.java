@@ -135,7 +135,7 @@ public final class Recounts {
     for (Map.Entry<Term, Long> count :
         SplitWrite.largestCounts(catalog, store, LoadContents.DETAILED_PREDICATES)) {
       if (Digests.isDigest(count.getKey())) {
-        continue; // Replicas cannot count it.
+        continue; // Replicas would have to read all their quads.
       }
       excesses.put(count.getKey(), count.getValue());
       largest.add(count.getKey());

@@ -92,8 +92,6 @@ final class UnusedPredicates {
     List<Term> unused =
         catalog.summary().predicates().stream()
             .filter(predicate -> (catalog.summary().stores(predicate) & store.mask()) != 0)
-            // Replicas cannot count a digest.
-            .filter(predicate -> !Digests.isDigest(predicate))
             .toList();
     for (Shard shard : catalog.layout().shardsOf(store.id())) {
       List<Term> absent = new ArrayList<>();
@@ -120,7 +118,10 @@ final class UnusedPredicates {
   }
 
   private void forget(Catalog counted, Store store, List<Term> predicates) {
-    List<Region> absent = predicates.stream().map(name -> Region.of(null, name, null)).toList();
+    List<Region> absent =
+        predicates.stream()
+            .map(name -> new Region(Digests.hashOf(name), Region.ANY, Region.ANY, Region.ANY))
+            .toList();
     ReadSet reads =
         new ReadSet(counted.version(), absent, store.mask()).under(store.mask(), List.of());
     Fiber.await(

@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.catalog.Summary;
 import dev.hindsight.cli.Main;
+import dev.hindsight.core.Term;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -82,6 +84,31 @@ class WideDataTest extends OnSmallCluster {
       assertEquals(
           List.of("urn:o"), gateway.rows("SELECT ?o { ?s <urn:" + "d".repeat(4000) + "7> ?o }"));
       assertEquals(List.of("2601"), gateway.rows("SELECT (COUNT(*) AS ?n) { ?s ?p ?o }"));
+    }
+  }
+
+  @Test
+  void soDoThoseThatTheCatalogKnowsOnlyAsDigests(@TempDir Path folder) throws Exception {
+    try (SmallCluster own = new SmallCluster(folder)) {
+      Client gateway = own.gatewayNotCopying("b");
+      for (String name : List.of("old", "new")) {
+        gateway
+            .send(
+                "POST",
+                "/load?store=b&replace=true",
+                "application/n-triples",
+                lines(5000, i -> "<urn:s> <urn:" + name + i + "> <urn:o>"))
+            .ok();
+      }
+      gateway
+          .send("POST", "/load?store=a", "application/n-triples", longPredicates("a", 2600))
+          .ok();
+      loadQuads(gateway, numbered(3000)).ok();
+
+      Summary summary = own.ledger().snapshot().join().summary();
+      assertEquals(0, summary.stores(Term.iri("urn:old7")));
+      assertTrue(
+          IntStream.range(0, 5000).allMatch(i -> summary.stores(Term.iri("urn:new" + i)) == 2));
     }
   }
 
