@@ -97,7 +97,7 @@ class WideDataTest extends OnSmallCluster {
                 "POST",
                 "/load?store=b&replace=true",
                 "application/n-triples",
-                lines(5000, i -> "<urn:s> <urn:" + name + i + "> <urn:o>"))
+                lines(9000, i -> "<urn:s> <urn:" + name + i + "> <urn:o>"))
             .ok();
       }
       gateway
@@ -108,7 +108,7 @@ class WideDataTest extends OnSmallCluster {
       Summary summary = own.ledger().snapshot().join().summary();
       assertEquals(0, summary.stores(Term.iri("urn:old7")));
       assertTrue(
-          IntStream.range(0, 5000).allMatch(i -> summary.stores(Term.iri("urn:new" + i)) == 2));
+          IntStream.range(0, 9000).allMatch(i -> summary.stores(Term.iri("urn:new" + i)) == 2));
     }
   }
 
