@@ -95,7 +95,7 @@ final class Pod implements AutoCloseable {
     for (String name : List.of("hindsight", "java.sh")) {
       Files.copy(PACKAGING.resolve(name), bin.resolve(name));
     }
-    Path lib = Files.createDirectories(bin.resolveSibling("lib"));
+    Path lib = Files.createDirectories(bin.resolveSibling("lib/current"));
     Files.copy(
         Path.of("../../server/cli/src/main/resources/jvm.options"), lib.resolve("jvm.options"));
     Manifest manifest = new Manifest();
