@@ -175,7 +175,10 @@ public final class PromoteCommand implements Callable<Integer> {
       }
       throw Usage.error(
           "cannot take over from the old primary at %s: %s. Run this again, with --primary-token-file if it needs a token, or with --leave-primary to do without its writes after version %d. Then stop the old primary, or run this once more without that option"
-              .formatted(url, Usage.describe(failure), state.version()));
+              .formatted(
+                  url,
+                  Usage.describe(failure).replace("--authority", "--primary-authority"),
+                  state.version()));
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.hindsight.cli.backup;
 import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Progress;
+import dev.hindsight.cli.client.Transfers;
 import dev.hindsight.cli.client.Upload;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -107,6 +108,19 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
         .json(upload.into(client.request("/load", parameters)), bytes)
         .path("triples")
         .asLong();
+  }
+
+  /** The steps after the load, which may itself have left the gateway overloaded for a moment. */
+  void finish(@Nullable Origin origin, Backup backup) throws IOException {
+    Transfers.withRetries(
+        "Trying again",
+        failure ->
+            failure instanceof HindsightException known && known.code() == ErrorCode.OVERLOADED,
+        () -> {
+          graphBases(origin);
+          keys(backup);
+          return true;
+        });
   }
 
   /**

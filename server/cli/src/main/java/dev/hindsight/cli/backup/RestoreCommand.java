@@ -130,8 +130,7 @@ public final class RestoreCommand implements Callable<Integer> {
     restore.noCopy(origin, backup);
     if (begun) {
       new RestoredHomes(backup, restore.client(), null, restore.progress()).give();
-      restore.graphBases(origin);
-      restore.keys(backup);
+      restore.finish(origin, backup);
       System.out.printf(
           "The quads of version %d were in place. Restored their keys.%n", backup.version());
       return;
@@ -143,8 +142,7 @@ public final class RestoreCommand implements Callable<Integer> {
               store == null
                   ? List.of("restore", true)
                   : List.of("restore", true, "store", store, "replace", true));
-      restore.graphBases(origin);
-      restore.keys(backup);
+      restore.finish(origin, backup);
       restore.progress().close();
       if (store == null) {
         restore.compareFirstStore(backup);

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.net.http.HttpTimeoutException;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.apache.commons.io.function.IOSupplier;
 
 /** Tells the faults of a cluster or a network, which may pass, from those of the command's disk. */
@@ -48,11 +49,17 @@ public final class Transfers {
 
   /** Repeats a step a few times while its fault may pass. */
   public static <T> T withRetries(String notice, IOSupplier<T> step) throws IOException {
+    return withRetries(notice, Transfers::mayPass, step);
+  }
+
+  /** The same for some faults only. */
+  public static <T> T withRetries(String notice, Predicate<Exception> passing, IOSupplier<T> step)
+      throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         return step.get();
       } catch (HindsightException | IOException failure) {
-        if (attempt == ATTEMPTS || !mayPass(failure)) {
+        if (attempt == ATTEMPTS || !passing.test(failure)) {
           throw failure;
         }
         System.err.println(notice + ": " + failure.getMessage());

@@ -14,6 +14,9 @@ final class ByteRelay implements AutoCloseable {
   private final ServerSocket server = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
   private final Predicate<String> passes;
 
+  /** What it tells the sender before it hangs up. */
+  volatile String farewell = "";
+
   /** It asks about each piece that it has read from either side, and hangs up at a no. */
   ByteRelay(Client gateway, Predicate<String> passes) throws IOException {
     this.passes = passes;
@@ -40,6 +43,7 @@ final class ByteRelay implements AutoCloseable {
         to) {
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
         if (!passes.test(new String(buffer, 0, count, ISO_8859_1))) {
+          from.getOutputStream().write(farewell.getBytes(ISO_8859_1));
           return;
         }
         to.getOutputStream().write(buffer, 0, count);

@@ -8,6 +8,7 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,5 +145,28 @@ class RestoredKeysTest extends OnTwoClusters {
     revoke.run();
     assertEquals(401, gateway.token(earlier).query("ASK {}").status());
     gateway.token(later).query("ASK {}").ok();
+  }
+
+  @Test
+  void aRestoreGoesOnIfItsOwnLoadLeavesTheGatewayOverloaded() throws Exception {
+    write(primary, 1).ok();
+    save();
+    AtomicBoolean refused = new AtomicBoolean();
+    AtomicBoolean due = new AtomicBoolean();
+    // It waits for the request's body, so that hanging up resets nothing.
+    try (ByteRelay relay =
+        new ByteRelay(
+            other,
+            bytes -> {
+              due.compareAndSet(false, bytes.startsWith("POST /keys"));
+              return !due.get() || bytes.endsWith("\r\n\r\n") || refused.getAndSet(true);
+            })) {
+      relay.farewell =
+          "HTTP/1.1 429 \r\nConnection: close\r\nContent-Length: 21\r\n\r\n{\"code\":\"OVERLOADED\"}";
+      assertEquals(0, run(new Client(relay.url(), List.of()), "restore", saved));
+    }
+    assertTrue(refused.get());
+    write(other, 1).ok();
+    assertEquals(export(primary), export(other));
   }
 }
