@@ -50,7 +50,8 @@ final class DropHistoryCommand extends ChangeCommand {
     // A misspelt name must stop it before anything is deleted.
     stores.forEach(store -> Changer.shardsOf(store, layout));
     int level = operator.network().level();
-    Usage.require(level == 0 || level >= Release.SECOND_LEVEL, "run 'cluster upgrade' first");
+    Usage.require(
+        level == 0 || level >= Release.SECOND_LEVEL, "run 'cluster upgrade --finish' first");
     List<String> failures = new ArrayList<>();
     for (String store : stores) {
       byte[] request = new ReplicaRequest.DropHistory(store, before).encode(0);

@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
     name = "rollback",
     description = {
       "Give a store the content that it had at a kept version, as one new write.",
-      "The versions just before its last five bulk writes are kept for a week, if there is room."
+      "The versions just before its last five bulk writes are kept for a week."
     })
 public final class RollbackCommand implements Callable<Integer> {
   @Mixin GatewayOptions gateway = new GatewayOptions();

@@ -85,6 +85,8 @@ final class HomeChanges {
   /**
    * Whether another store may have got a graph under one of these claims after a version. A load
    * that makes them does not list its graphs under them, and has ruled out all earlier homes.
+   *
+   * @param among the graphs that matter, or null for all
    */
   boolean mayContest(List<GraphHomes.Claim> claims, @Nullable NameFilter among, long after) {
     return !claims.isEmpty()

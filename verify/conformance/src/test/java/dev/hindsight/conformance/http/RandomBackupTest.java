@@ -40,6 +40,10 @@ class RandomBackupTest extends OnTwoClusters {
   private static final long SEED = Long.getLong("seed", 1);
 
   private final Random random = new Random(SEED);
+
+  /** For the steps that draw nothing from the other, so that each seed keeps its mix of changes. */
+  private final Random aside = new Random(~SEED);
+
   private RandomChanges changes;
 
   /** What a cluster holds. A name and its digest count alike. */
@@ -89,9 +93,15 @@ class RandomBackupTest extends OnTwoClusters {
    */
   private void runAndKill(Client at, int requests, BooleanSupplier enough, Object... arguments)
       throws IOException {
-    AtomicInteger left = new AtomicInteger(random.nextInt(requests));
+    runAndKill(random, at, requests, enough, arguments);
+  }
+
+  private void runAndKill(
+      Random chance, Client at, int requests, BooleanSupplier enough, Object... arguments)
+      throws IOException {
+    AtomicInteger left = new AtomicInteger(chance.nextInt(requests));
     Executor later =
-        CompletableFuture.delayedExecutor(1L << random.nextInt(8), TimeUnit.MILLISECONDS);
+        CompletableFuture.delayedExecutor(1L << chance.nextInt(8), TimeUnit.MILLISECONDS);
     CompletableFuture<Void> due = new CompletableFuture<>();
     try (BreakingProxy counter =
         new BreakingProxy(
@@ -182,6 +192,13 @@ class RandomBackupTest extends OnTwoClusters {
         primary.send("POST", "/claim/no-copy", "text/plain", "b").ok();
       }
       changeBesideAFollower();
+      primary
+          .update(
+              aside.nextInt(4) == 0
+                  ? "CLEAR NAMED"
+                  : "INSERT { <urn:s:1> <urn:round> %d } WHERE { <urn:s:1> <urn:p> ?o }"
+                      .formatted(round))
+          .ok();
       if (round > 0 && random.nextInt(4) == 0) {
         // It is refused if that version is damaged, or a graph has gone to the other store.
         run(primary, "restore", "--store=a", saved, "--to", changes.any(versions).version);
@@ -191,6 +208,7 @@ class RandomBackupTest extends OnTwoClusters {
       if (random.nextInt(4) == 0) {
         damage();
         lastDamaged = newest();
+        runAndKill(aside, other, 8, this::hasCaughtUp, "restore", "--follow");
         runAndKill(primary, 12, () -> false, "backup");
       }
       save();

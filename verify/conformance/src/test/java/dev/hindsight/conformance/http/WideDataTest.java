@@ -269,8 +269,9 @@ class WideDataTest extends OnSmallCluster {
   void andKeepsNoPrefixIfThatTakesOneOfItsGraphsInTheLastMoment(@TempDir Path folder)
       throws Exception {
     try (SmallCluster own = new SmallCluster(folder)) {
+      // The third commit is the first to have the filter, after the predicates' and one try.
       Client.Reply reply =
-          loadBesideARival(own, made -> made == 2 ? longName(9000) : "urn:long:r" + made);
+          loadBesideARival(own, made -> made == 3 ? longName(9000) : "urn:long:r" + made);
       assertEquals("409 CONFLICT", reply.problem());
       assertEquals(List.of(), own.ledger().snapshot().join().homes().claims());
     }
