@@ -39,7 +39,9 @@ final class Peer {
 
   /** See {@link Network#isSilent}. */
   boolean isSilent() {
-    return connection != null && (connection.isSilent() || (wasSilent && !connection.wasGreeted()));
+    return connection == null
+        ? wasSilent
+        : connection.isSilent() || (wasSilent && !connection.wasGreeted());
   }
 
   void call(Service service, byte[] request, long deadlineNanos, CompletableFuture<byte[]> reply) {

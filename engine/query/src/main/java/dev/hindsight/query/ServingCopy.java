@@ -36,7 +36,7 @@ public interface ServingCopy {
   /** It never waits. */
   State at(Catalog catalog);
 
-  /** False while it has no data at any version. */
+  /** False while it has no data at any version. Asking shows that it is wanted, as a query does. */
   default boolean isBuilt() {
     return this != NONE;
   }

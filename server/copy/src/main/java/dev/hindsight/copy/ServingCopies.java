@@ -121,6 +121,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
 
   @Override
   public boolean isBuilt() {
+    upkeep.asked();
     return held.current() != null;
   }
 

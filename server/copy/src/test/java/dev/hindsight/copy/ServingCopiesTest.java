@@ -151,6 +151,16 @@ class ServingCopiesTest {
   }
 
   @Test
+  void aHolderThatOnlyTurnsAwayForwardedQueriesBuildsItsCopy() throws InterruptedException {
+    CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
+    write(first, List.of(), List.of(), draw(10));
+    for (int look = 0; !first.copies.isBuilt(); look++) {
+      assertTrue(look < 600, "it builds none");
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
   void andBuildsItsOwnIfTheTransferFails() {
     CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
     write(first, List.of(), List.of(), unique(P));

@@ -47,24 +47,24 @@ public final class CallQueries {
    * replicas keep old ones only for a while.
    */
   public Query admit(ParsedQuery parsed, Dataset dataset) {
-    boolean admitted = admitsEarly(parsed, dataset);
-    Query query = query(parsed, dataset, null);
-    if (admitted || !call.backend().admit(query, call.job())) {
-      return query;
+    Query early = beforeSnapshot(parsed, dataset);
+    Query weighed = early != null ? early : query(parsed, dataset, null);
+    if (call.backend().admit(weighed, call.job())) {
+      call.renewCatalog();
+    } else if (early == null) {
+      return weighed;
     }
-    call.renewCatalog();
     return query(parsed, dataset, null);
   }
 
-  /** See {@link CallJob#hasSlowBacklog}. */
-  private boolean admitsEarly(ParsedQuery parsed, Dataset dataset) {
+  /** The query on the last known catalog, if {@link CallJob#hasSlowBacklog} asks for that. */
+  private @Nullable Query beforeSnapshot(ParsedQuery parsed, Dataset dataset) {
     Catalog known = call.job().hasSlowBacklog() ? call.backend().ledger().latest() : null;
     if (known == null || !call.scope().equals(ReadScope.WHOLE)) {
-      return false;
+      return null;
     }
     name(parsed);
-    call.backend().admit(query(parsed, dataset, null, known, call.visibleStores()), call.job());
-    return true;
+    return query(parsed, dataset, null, known, call.visibleStores());
   }
 
   /** Notes the shape of the call's first query. */

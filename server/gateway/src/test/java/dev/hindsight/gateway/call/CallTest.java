@@ -60,6 +60,31 @@ class CallTest extends OnOneCall {
   }
 
   @Test
+  void soDoesOneThatHadASnapshotAndQueuedBehindAnother() throws Exception {
+    predictedMicros = HEAVY_MICROS;
+    List<Permits.Permit> ahead =
+        IntStream.range(0, 9).mapToObj(other -> heavy().ask(other, PATIENT_NANOS, false)).toList();
+    Function<Call, Object> read =
+        call -> {
+          call.catalog();
+          version = 2;
+          var _ =
+              Fiber.start(
+                  server.loops().next(),
+                  () -> {
+                    while (heavy().waiting() < 2) {
+                      Fiber.sleepNanos(1_000_000);
+                    }
+                    ahead.forEach(Permits.Permit::release);
+                    return ahead;
+                  });
+          return admit(call).catalog().version();
+        };
+
+    assertEquals("2", ask(read));
+  }
+
+  @Test
   void aLedgerThatIsBehindGivesRefusalsUntilItHasCaughtUp() throws Exception {
     steps = call -> call.catalog().version();
     ledgerMillis = 1500;
