@@ -4,7 +4,7 @@ Three bugs had one form: the ledger started from an outdated log, because no mem
 
 A gateway keeps the era and version that it has last seen (`GatewayWitness`). It syncs that mark before it acknowledges a write, and never lowers it. It registers in the ledger's log in each era, and introduces itself to the members while the ledger is down. A cold start asks the gateways before the keepers, and does not go on from a log that ends before a mark. All that a gateway sees has settled, so a sound log is never behind one.
 
-- Silence is no evidence. While a replica node is silent, and running keepers do not rule out a later log, half of the registered gateways must answer with a mark. If most members have visibly lost entries, all must. Starting the silent node ends the wait too, and forces nothing.
+- Silence is no evidence. While a replica node is silent, and running keepers do not rule out a later log, half of the registered gateways must answer with a mark. If most members have visibly lost entries, or `--without` is what makes the quorum, all must. Starting the silent node ends the wait too, and forces nothing.
 - A forced start heeds only marks of its own history, and only if the stores that it hears are a quorum. Naming a gateway in `--without` overrules or excuses it.
 - If every replica node answers with its log, marks are not heeded. An operator has then put back the whole cluster, and there is nothing to wait for.
 

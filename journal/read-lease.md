@@ -13,7 +13,7 @@ A gateway that was started anew along with the members proves nothing of its old
 | A lease from the stores alone | Queries would stop with the stores, although serving copies can answer them |
 | A lease of a second or two | A short pause of the stores would stop all queries |
 
-**Wrong guesses.** At first one keeper's later era ended a lease for good, so a node on another cluster's disk would have stopped all queries. And a refused connection was taken to show that a keeper was stopped. A firewall, or a keeper that has moved, refuses in the same way. Then the majority was taken only among gateways that are no members, so one added gateway held up a forced start in `RebuildTokensTest`.
+**Wrong guesses.** At first one keeper's later era ended a lease for good, so a node on another cluster's disk would have stopped all queries. And a refused connection was taken to show that a keeper was stopped. A firewall, or a keeper that has moved, refuses in the same way. Then the majority was taken only among gateways that are no members, so one added gateway held up a forced start in `RebuildTokensTest`. And a waiver did not excuse a gateway on the waived store's own machine, which `SalvageCommandTest` showed.
 
 **Costs.** Each cold start on several machines takes 11 s more, and needs half of the gateways. Queries stop 10 s after the members have lost both more than half of the stores and half of the gateways. If half of the gateways are also members, losing the stores is enough.
 

@@ -209,7 +209,7 @@ final class Clients {
             ? catalog.version() >= earlier.version()
                 && history.includes(earlier.history().era(), earlier.version())
             : history.ancestry().covers(earlier.history().ancestry())
-                || (costs.mayHaveForked() && !chronicle.hadMet(history, earlier.history()));
+                || (costs.mayAnswerApart() && !chronicle.hadMet(history, earlier.history()));
     if (!follows) {
       chronicle.failed(
           "a read of version %d lacks version %d, which was seen"
@@ -238,7 +238,7 @@ final class Clients {
               boolean excused =
                   !served
                       || isAccountedFor(name, write.written)
-                      || ((costs.mayHaveForked()
+                      || ((costs.mayAnswerApart()
                               || costs.mayHaveTrusted(
                                   chronicle.keepersThatHeld(name, write.written)))
                           && isYetToBeHeard(name, write.written, catalog));

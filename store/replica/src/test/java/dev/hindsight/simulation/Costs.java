@@ -22,6 +22,11 @@ final class Costs {
   private boolean nodesExcused;
   private boolean storeLost;
 
+  /** Whether gateways have lost their disks, or an operator has overruled one. */
+  private boolean gatewaysFailed;
+
+  private boolean forcedAgain;
+
   // After an operator's order, one member that has lost data may speak for the ledger. That takes a
   // cold start before it has caught up.
   private boolean nextStartMayLose;
@@ -54,6 +59,10 @@ final class Costs {
     nodesOnOldLogs.remove(node);
   }
 
+  void gatewaysLostData() {
+    gatewaysFailed = true;
+  }
+
   void storeLostData() {
     storeLost = true;
   }
@@ -61,6 +70,7 @@ final class Costs {
   void ordered(StartOrder order) {
     majorityIsEnough = true;
     nodesExcused |= !order.without().isEmpty();
+    gatewaysFailed |= order.without().stream().anyMatch(SimulatedCluster.GATEWAYS::contains);
     weighMembers();
   }
 
@@ -82,6 +92,7 @@ final class Costs {
   void founded(boolean byForce) {
     ledgerLost |= nextStartMayLose;
     forked |= nextStartMayFork;
+    forcedAgain |= forked && byForce;
     forced |= byForce;
   }
 
@@ -104,8 +115,13 @@ final class Costs {
 
   /**
    * Whether a branch may answer without another's writes, until the two meet. That is a known issue
-   * of P1, and needs a forced start and then a lost ledger.
+   * of P1. Sound gateways prevent it, unless an operator forces the second branch too.
    */
+  boolean mayAnswerApart() {
+    return (forked && (gatewaysFailed || forcedAgain)) || (forced && twoLedgers);
+  }
+
+  /** That takes a forced start and then a lost ledger. */
   boolean mayHaveForked() {
     return forked || (forced && twoLedgers);
   }
@@ -119,6 +135,6 @@ final class Costs {
    * the minority of failures that P1 allows.
    */
   boolean mayHaveTrusted(Stream<String> keepers) {
-    return nodesExcused && keepers.anyMatch(nodesOnOldLogs::contains);
+    return nodesExcused && gatewaysFailed && keepers.anyMatch(nodesOnOldLogs::contains);
   }
 }

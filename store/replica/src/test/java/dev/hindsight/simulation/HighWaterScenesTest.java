@@ -158,6 +158,23 @@ class HighWaterScenesTest extends Scene {
   }
 
   @Test
+  void norIfTheOthersMissedTheWriteAndTheLedgerShowsNoLoss() {
+    begin("abc");
+    starve("c");
+    simulator.run(1_000);
+    Map<String, SimulatedRaft.Disk> ledger = cluster.copyOfLedger();
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    kill("SO");
+    write("A");
+    kill("bG");
+    cluster.putBack("a", old);
+    cluster.putBack(ledger);
+    start("SO");
+
+    assertContains("G, which may know of writes", force("", "b"));
+  }
+
+  @Test
   void anOperatorCanGiveUpWhatAGatewayHasSeen() {
     loseAWriteToAnOldDisk();
 

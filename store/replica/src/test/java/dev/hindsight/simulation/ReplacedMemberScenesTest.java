@@ -105,6 +105,21 @@ class ReplacedMemberScenesTest extends Scene {
     assertFalse(takesASnapshot());
   }
 
+  /** To the old members, the stores seem to have stopped. */
+  @Test
+  void norIfItsConnectionsToTheStoresAreRefused() {
+    begin("a b c");
+    simulator.boot("closed").kill();
+    for (String member : cluster.members) {
+      cluster.host(member).addresses = name -> "abcSO".contains(name) ? "closed" : name;
+    }
+    cluster.replaceMembers(cluster.emptyLedger(), List.of(GATEWAY));
+    assertServes();
+    write(OPERATOR, "A");
+
+    assertFalse(takesASnapshot());
+  }
+
   @Test
   void norWhenItLaterFindsTheStoresStopped() {
     writeThroughASecondLedger();

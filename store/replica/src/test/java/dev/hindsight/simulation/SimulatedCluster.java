@@ -181,6 +181,7 @@ final class SimulatedCluster {
 
   /** Starts the gateways on old disks, or on empty ones where none is given. */
   void putBackGateways(Map<String, MemoryDisk> disks) {
+    costs.gatewaysLostData();
     gatewayDisks.clear();
     gatewayDisks.putAll(disks);
     GATEWAYS.forEach(this::start);

@@ -345,7 +345,8 @@ final class Changer implements AutoCloseable {
               !now.retired() && now.nodes().contains(node),
               "the replica on "
                   + node
-                  + " was moved, split or dropped before it had caught up; run this again");
+                  + " was moved, split or dropped before it had caught up; run this again."
+                  + " A drain moves it as a read-only replica, which 'cluster status' lists: name its new node, or use drop-replica");
           return false;
         });
   }

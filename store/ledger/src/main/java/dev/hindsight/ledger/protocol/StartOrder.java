@@ -1,11 +1,13 @@
 package dev.hindsight.ledger.protocol;
 
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.state.Codec;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * An operator's order for a cold start. With any, a majority of the members is enough. One that
@@ -25,6 +27,17 @@ public record StartOrder(
 
   public boolean mayForce() {
     return !waived.isEmpty() || !without.isEmpty() || history != ANY_HISTORY;
+  }
+
+  /** Those that it names, and the voters of the stores that it waives. */
+  public List<String> nodesGivenUp(Layout layout) {
+    return Stream.concat(
+            without.stream(),
+            layout.liveStores().stream()
+                .filter(store -> waived.contains(store.name()))
+                .flatMap(store -> layout.shardsOf(store.id()).stream())
+                .flatMap(shard -> shard.voters().stream()))
+        .toList();
   }
 
   public StartOrder excusingOnly(Predicate<String> nodes) {

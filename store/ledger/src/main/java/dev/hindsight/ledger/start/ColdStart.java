@@ -124,7 +124,7 @@ public final class ColdStart {
         .seal(era)
         .thenApply(
             reports -> {
-              hearing.gateways().with(reports).requireEnoughToSeal(hearing.order().without());
+              hearing.gateways().with(reports).requireEnoughToSeal();
               return hearing;
             });
   }
@@ -205,7 +205,8 @@ public final class ColdStart {
                       HighWaterMark.of(last.catalog()),
                       registered,
                       setup.lessorsAmong(registered),
-                      heard.intactMembers() >= setup.majority());
+                      heard.intactMembers() >= setup.majority(),
+                      order.nodesGivenUp(last.catalog().layout()));
               return new Hearing(
                   heard,
                   unwritable,

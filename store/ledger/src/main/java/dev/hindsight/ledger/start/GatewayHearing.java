@@ -17,13 +17,15 @@ import java.util.function.Predicate;
  * @param registered the gateways that the log lists
  * @param lessors those among them that may have been renewing an earlier ledger's lease
  * @param ledgerIsIntact whether most members have all that any keeper has
+ * @param excused the nodes that an operator has given up
  */
 record GatewayHearing(
     Map<String, GatewayReport> reports,
     HighWaterMark end,
     List<String> registered,
     List<String> lessors,
-    boolean ledgerIsIntact) {
+    boolean ledgerIsIntact,
+    List<String> excused) {
 
   /** None are past a log with no era, since all of its cluster has been wiped. */
   Map<String, HighWaterMark> ahead() {
@@ -49,47 +51,45 @@ record GatewayHearing(
 
   /**
    * The gateways that do not vouch for the log, or none if enough do. That takes all of them if the
-   * ledger is known to have lost data, and otherwise half.
+   * start is forced or the ledger is known to have lost data, and otherwise half.
    */
-  List<String> notVouching(List<String> excused) {
+  List<String> notVouching(boolean forced) {
     return missing(
-        registered, this::remembers, ledgerIsIntact ? registered.size() / 2 : 0, excused);
+        registered, this::remembers, ledgerIsIntact && !forced ? registered.size() / 2 : 0);
   }
 
   /**
    * Throws unless an earlier ledger is left with too few gateways for a lease. If the members may
    * have been started anew elsewhere, so may a gateway that has an empty disk.
    */
-  void requireEnoughToSeal(List<String> excused) {
-    List<String> missing = notSealable(excused);
+  void requireEnoughToSeal() {
+    List<String> missing = notSealable();
     if (!missing.isEmpty()) {
       throw awaiting(missing, "may still be answering for an earlier ledger");
     }
   }
 
   GatewayHearing with(Map<String, GatewayReport> later) {
-    return new GatewayHearing(later, end, registered, lessors, ledgerIsIntact);
+    return new GatewayHearing(later, end, registered, lessors, ledgerIsIntact, excused);
   }
 
-  private List<String> notSealable(List<String> excused) {
+  private List<String> notSealable() {
     return missing(
-        lessors,
-        ledgerIsIntact ? reports::containsKey : this::remembers,
-        registered.size() / 2,
-        excused);
+        lessors, ledgerIsIntact ? reports::containsKey : this::remembers, registered.size() / 2);
   }
 
-  private static List<String> missing(
-      List<String> gateways, Predicate<String> counts, int allowed, List<String> excused) {
+  private List<String> missing(List<String> gateways, Predicate<String> counts, int allowed) {
     List<String> missing = gateways.stream().filter(counts.or(excused::contains).negate()).toList();
     return missing.size() > allowed ? missing : List.of();
   }
 
-  /** Whether excusing it could change anything. */
+  /** Whether a start that is not forced might wait for it. */
   boolean mayHoldUp(String gateway) {
+    GatewayHearing unexcused =
+        new GatewayHearing(reports, end, registered, lessors, ledgerIsIntact, List.of());
     return ahead().containsKey(gateway)
-        || notVouching(List.of()).contains(gateway)
-        || notSealable(List.of()).contains(gateway);
+        || unexcused.notVouching(false).contains(gateway)
+        || unexcused.notSealable().contains(gateway);
   }
 
   static HindsightException awaiting(List<String> gateways, String why) {

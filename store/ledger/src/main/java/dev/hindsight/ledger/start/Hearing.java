@@ -3,9 +3,7 @@ package dev.hindsight.ledger.start;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Ancestry;
-import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.catalog.LegacyGap;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -27,7 +25,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -50,7 +47,7 @@ record Hearing(
     GatewayHearing gateways,
     StartOrder order) {
   /** A forced start skips so many versions, up to a thousand times, past any that it cannot see. */
-  private static final long SKIP = 1_000_000_000;
+  static final long SKIP = 1_000_000_000;
 
   long highestEra() {
     return Stream.concat(
@@ -99,6 +96,10 @@ record Hearing(
     return reports;
   }
 
+  private ReplicaCommits commits() {
+    return new ReplicaCommits(heard.nodes(), best, stages.getLast().catalog());
+  }
+
   private Witnesses witnesses() {
     return witnesses(order.without());
   }
@@ -111,7 +112,7 @@ record Hearing(
   boolean isForced() {
     return !order.waived().isEmpty()
         || order.history() != StartOrder.ANY_HISTORY
-        || order.without().stream().anyMatch(this::isAhead)
+        || order.without().stream().anyMatch(commits()::isAhead)
         || order.without().stream().anyMatch(gateways::mayHoldUp)
         || !order.without().stream()
             .allMatch(node -> witnesses().has(node, notes -> notes.standing() != Standing.EMPTY));
@@ -120,7 +121,7 @@ record Hearing(
   /** Throws what the start must wait for, or why the order cannot be followed. */
   void requireEnough() {
     if (best.last().era() == 0) {
-      requireNoLaterData();
+      commits().requireNoneAhead();
     }
     if (isForced()) {
       waived();
@@ -142,13 +143,13 @@ record Hearing(
                   String.join(", ", strangers), names(layout().liveStores().stream(), " or ")));
     }
     if (!isForced()) {
-      requireNoLaterData();
+      commits().requireNoneAhead();
     }
     if (mayMissALaterLog()) {
       requireNoGatewayAhead();
       requireGatewaysToVouch();
     }
-    gateways.requireEnoughToSeal(order.without());
+    gateways.requireEnoughToSeal();
   }
 
   /** Whether keepers that have not restarted make a quorum, so that no later entry has settled. */
@@ -214,7 +215,7 @@ record Hearing(
    * on them, before the others' disks were put back. Then only gateways can tell.
    */
   private void requireGatewaysToVouch() {
-    List<String> missing = gateways.notVouching(order.without());
+    List<String> missing = gateways.notVouching(isForced());
     if (missing.isEmpty() || silentNodes().isEmpty()) {
       return;
     }
@@ -267,64 +268,6 @@ record Hearing(
     return stages.getFirst().roster().keepers().values().stream()
         .flatMap(List::stream)
         .anyMatch(keeper -> witnesses().has(keeper, notes -> notes.standing() == Standing.RETIRED));
-  }
-
-  /**
-   * A replica applies only what has settled. So if one is ahead of the best log, keepers have lost
-   * entries, or the log is from before there were keepers.
-   */
-  private void requireNoLaterData() {
-    List<String> ahead = heard.nodes().keySet().stream().filter(this::isAhead).toList();
-    if (!ahead.isEmpty()) {
-      throw new HindsightException(
-          ErrorCode.NOT_READY,
-          "a log with the commits that %s hold: start the nodes that keep it, %s"
-              .formatted(
-                  String.join(", ", ahead),
-                  best.last().era() == 0
-                      ? "or after an upgrade, go back and run 'cluster ledger-rebuild' first"
-                      : "on their latest disks. If those are gone, name these replicas in 'cluster ledger-rebuild --without'"));
-    }
-  }
-
-  private boolean isAhead(String node) {
-    return isAhead(node, _ -> true);
-  }
-
-  private boolean isAhead(String node, IntPredicate shards) {
-    Report report = heard.nodes().get(node);
-    return report != null
-        && report.applied().entrySet().stream()
-            .filter(folder -> shards.test(folder.getKey()))
-            .anyMatch(
-                folder ->
-                    lacks(folder.getKey(), folder.getValue())
-                        && (best.last().era() == 0
-                            || !isOfAnotherHistory(report, folder.getKey(), folder.getValue())));
-  }
-
-  /** Whether an earlier forced start accounts for a commit that the log lacks. */
-  private boolean isOfAnotherHistory(Report report, int shard, long commit) {
-    Catalog catalog = stages.getLast().catalog();
-    if (report.notes().ancestry().name() != best.ancestry().name()
-        || commit < best.ancestry().firstVersion()) {
-      return true;
-    }
-    boolean known = shard < layout().shards().size();
-    if ((!known && commit <= catalog.version()) || commit - catalog.version() >= SKIP / 2) {
-      // Only another forced start skips so far, and this one may have replaced it.
-      return best.ancestry().name() != Ancestry.FIRST.name();
-    }
-    return known && catalog.outages().covers(layout().shard(shard).store());
-  }
-
-  private boolean lacks(int shard, long commit) {
-    Catalog catalog = stages.getLast().catalog();
-    if (shard == Report.NO_SHARD) {
-      return best.last().era() == 0 && commit > catalog.version();
-    }
-    return commit > (shard < layout().shards().size() ? catalog.lastCommit(shard) : 0)
-        && catalog.gapsAround(shard, commit).stream().noneMatch(LegacyGap::closed);
   }
 
   private void requireQuorum(Stage stage) {
@@ -514,24 +457,8 @@ record Hearing(
     return Stream.<Command>concat(
             Stream.of(new Command.Begin(era, level, fork)),
             roster.keepers().keySet().stream()
-                .filter(this::hasReplicaAhead)
+                .filter(commits()::hasReplicaAhead)
                 .map(store -> new Command.Fence(store, Position.NONE, false)))
         .toList();
-  }
-
-  /** Such a commit may have been acknowledged. A mirror's may not, since it applies them sooner. */
-  private boolean hasReplicaAhead(int store) {
-    return heard.nodes().keySet().stream()
-        .anyMatch(node -> isAhead(node, shard -> isReplicaOf(layout().store(store), node, shard)));
-  }
-
-  /** The lost entries may have made the shard, or given it to the node. */
-  private boolean isReplicaOf(Store store, String node, int id) {
-    Report report = requireNonNull(heard.nodes().get(node));
-    return layout().shardsOf(store.id()).stream()
-            .anyMatch(
-                shard -> shard.id() == id && shard.nodes().contains(node) && !shard.isMirror(node))
-        || (store.name().equals(report.stores().get(id))
-            && report.applied().getOrDefault(id, 0L) > stages.getLast().catalog().version());
   }
 }
