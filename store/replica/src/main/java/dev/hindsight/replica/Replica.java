@@ -12,13 +12,10 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.writer.protocol.ReplicaRequest;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -39,13 +36,6 @@ final class Replica {
     ENDED
   }
 
-  private static final long READER_WAIT_MILLIS = 5_000;
-
-  /** How long a commit that was waited for in vain counts. The caller may have been mistaken. */
-  private static final long OVERDUE_MILLIS = 30_000;
-
-  private static final int MAX_READERS = 16_384;
-
   /** The ledger holds 8 MiB of a shard's writes until they are reported, and then refuses more. */
   private static final long REPORTED_EVERY_BYTES = 1 << 20;
 
@@ -54,8 +44,6 @@ final class Replica {
 
   /** Fewer cost less if each fetches its commits than if every commit is delivered at once. */
   private static final int MANY_READS_PER_TICK = 16;
-
-  private record Reader(long commit, long deadlineMillis, CompletableFuture<Void> caughtUp) {}
 
   private final Surroundings world;
   private final int shard;
@@ -66,8 +54,7 @@ final class Replica {
   private final ShardCatchUp catchUp;
   private final String store;
   private final boolean mirror;
-  private final PriorityQueue<Reader> readers =
-      new PriorityQueue<>(Comparator.comparingLong(Reader::commit));
+  private final CommitWaits waits = new CommitWaits(this::notReady);
   private final CompletableFuture<HindsightException> ended = new CompletableFuture<>();
 
   /** A commit that is known to be synced. Writers ask after it again, and need no further sync. */
@@ -85,10 +72,6 @@ final class Replica {
   private boolean syncing;
   private boolean getsBatches;
   private boolean skippedReport;
-  private long overdueUntilMillis;
-
-  /** The last commit that was waited for in vain, or 0. */
-  private volatile long overdue;
 
   /** Counted only up to many, so that readers do not contend for it. */
   private final AtomicInteger reads = new AtomicInteger();
@@ -204,7 +187,7 @@ final class Replica {
    * lock.
    */
   boolean takesWrites() {
-    return hasApplied(overdue) && isServing();
+    return hasApplied(waits.overdue()) && isServing();
   }
 
   State state() {
@@ -243,9 +226,7 @@ final class Replica {
     }
     if (state == State.SERVING) {
       readable = backlog.applied();
-      while (!readers.isEmpty() && readers.element().commit() <= backlog.applied()) {
-        readers.remove().caughtUp().complete(null);
-      }
+      waits.applied(backlog.applied());
       if (catchUp.carriedBytes() - reportedBytes >= REPORTED_EVERY_BYTES) {
         report();
       }
@@ -293,12 +274,12 @@ final class Replica {
   }
 
   private void await(long commit, CompletableFuture<Void> caughtUp) {
-    if (state != State.SERVING || readers.size() >= MAX_READERS) {
+    if (state != State.SERVING || waits.isFull()) {
       caughtUp.completeExceptionally(notReady());
     } else if (backlog.applied() >= commit) {
       caughtUp.complete(null);
     } else {
-      readers.add(new Reader(commit, world.timers().nowMillis() + READER_WAIT_MILLIS, caughtUp));
+      waits.add(commit, world.timers().nowMillis(), caughtUp);
       backlog.heardOf(commit);
       catchUp.advance(getsBatches);
     }
@@ -325,7 +306,7 @@ final class Replica {
   }
 
   private CompletableFuture<Void> hold(ReplicaRequest.Stage request) {
-    if (state != State.SERVING || !hasApplied(overdue)) {
+    if (state != State.SERVING || !hasApplied(waits.overdue())) {
       throw notReady();
     }
     if (backlog.isFull()) {
@@ -434,14 +415,7 @@ final class Replica {
   void tick() {
     whileAlive(
         () -> {
-          long now = world.timers().nowMillis();
-          List<Reader> late = failReaders(reader -> reader.deadlineMillis() <= now);
-          if (!late.isEmpty()) {
-            overdue = late.stream().mapToLong(Reader::commit).min().orElseThrow();
-            overdueUntilMillis = now + OVERDUE_MILLIS;
-          } else if (now > overdueUntilMillis) {
-            overdue = 0;
-          }
+          waits.failLate(world.timers().nowMillis());
           doubtedSinceTick = false;
           wasOftenRead = reads.getAndSet(0) >= MANY_READS_PER_TICK;
           if (answers(history())) {
@@ -492,7 +466,7 @@ final class Replica {
     state = State.ENDED;
     readable = -1;
     catchUp.stop();
-    failReaders(_ -> true);
+    waits.failAll();
     ended.complete(reason);
   }
 
@@ -503,13 +477,6 @@ final class Replica {
             task.run();
           }
         });
-  }
-
-  private List<Reader> failReaders(Predicate<Reader> which) {
-    List<Reader> failed = readers.stream().filter(which).toList();
-    readers.removeIf(which);
-    failed.forEach(reader -> reader.caughtUp().completeExceptionally(notReady()));
-    return failed;
   }
 
   private HindsightException notReady() {
