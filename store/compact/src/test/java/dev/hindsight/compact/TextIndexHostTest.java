@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextIndexHostTest {
   private static final Term LABEL = Term.iri("urn:label");
@@ -55,6 +56,21 @@ class TextIndexHostTest {
       }
       assertEquals(613, candidates(store, FIRST_STORE));
       assertEquals(1623, candidates(store, ALL));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Text indexes are not saved with their copy",
+      withExceptions = AssertionError.class)
+  void aStoreThatIsOpenedAgainHasItsIndexes() throws IOException {
+    try (Segments first = new Segments(folder).add(0, labelled(0, "mg tablet", 400), false);
+        CompactStore store = CompactStore.build(first.parts, Workers.CALLER)) {
+      buildIndex(store, ALL);
+      store.save(folder.resolve("saved"));
+    }
+    try (CompactStore opened = CompactStore.open(folder.resolve("saved"))) {
+      assertEquals(1, opened.text().indexes().totals().ready());
     }
   }
 

@@ -303,7 +303,11 @@ public final class Call implements AutoCloseable {
    */
   public <T> T carryThrough(Supplier<T> work) {
     Runnable forgetParsed = parser.mark();
-    return new FreshStarts(exchange, job, backend.admission().memory())
+    return new FreshStarts(
+            exchange,
+            job,
+            backend.admission().memory(),
+            () -> scope.version() == ReadScope.NEWEST && queries.queried() != null)
         .run(
             work,
             () -> {

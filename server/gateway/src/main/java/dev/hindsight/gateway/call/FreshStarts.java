@@ -15,11 +15,15 @@ import dev.hindsight.wire.Fiber;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
  * Begins a call's work again, until its deadline, if something finds no room for it and it is not
  * to be refused. Only an answer that has begun cannot. While it waits it holds its text alone.
+ *
+ * <p>It also begins again, a few times, if replicas have given up a snapshot that its client did
+ * not ask for, as they do on a full disk.
  */
 final class FreshStarts {
   private static final long FIRST_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -30,17 +34,21 @@ final class FreshStarts {
   private static final int FEW = 4;
 
   private static final int LIMIT_PER_PARKING = 8;
+  private static final int MOST_LOST_SNAPSHOTS = 3;
 
   private final Exchange exchange;
   private final CallJob job;
   private final Permits memory;
+  private final BooleanSupplier queriesNewest;
   private long pauseNanos = FIRST_PAUSE_NANOS;
   private boolean ranShort;
+  private int lostSnapshots;
 
-  FreshStarts(Exchange exchange, CallJob job, Permits memory) {
+  FreshStarts(Exchange exchange, CallJob job, Permits memory, BooleanSupplier queriesNewest) {
     this.exchange = exchange;
     this.job = job;
     this.memory = memory;
+    this.queriesNewest = queriesNewest;
   }
 
   /** Gives the work's result, and runs {@code forget} after each try that is to be repeated. */
@@ -51,10 +59,13 @@ final class FreshStarts {
         try {
           return work.get();
         } catch (HindsightException lack) {
+          if (lack instanceof MemoryAccount.Spent) {
+            makeRoom();
+          }
           if (!beginsAgainAfter(lack)) {
             throw lack;
           }
-          exchange.answerRoom().freeWith(() -> {});
+          exchange.answerRoom().free();
           forget.run();
           job.runs().endRuns(false);
           job.endMemoryTurn();
@@ -67,11 +78,27 @@ final class FreshStarts {
     }
   }
 
+  /**
+   * What stalled downloads hold would come back only when their clients please. If this request is
+   * refused, its client's next try finds the room.
+   */
+  private void makeRoom() {
+    exchange.answerRoom().free();
+    RequestMemory own = exchange.memory();
+    own.expectNothing();
+    if (ranShort || !own.willHaveRoom(own.limitBytes() / 2)) {
+      Recipient.parkStalled(own.limitBytes() / LIMIT_PER_PARKING);
+    }
+  }
+
   private boolean beginsAgainAfter(HindsightException lack) {
-    if (lack.code() != ErrorCode.OVERLOADED
-        || lack instanceof Refusal
-        || exchange.isInterrupted()
-        || exchange.response().isCommitted()) {
+    if (exchange.isInterrupted() || exchange.response().isCommitted()) {
+      return false;
+    }
+    if (lack.code() == ErrorCode.VERSION_GONE) {
+      return queriesNewest.getAsBoolean() && ++lostSnapshots <= MOST_LOST_SNAPSHOTS;
+    }
+    if (lack.code() != ErrorCode.OVERLOADED || lack instanceof Refusal) {
       return false;
     }
     return !exchange.mayRefuse() || (lack instanceof MemoryAccount.Spent && willSoonHaveMemory());
@@ -91,12 +118,6 @@ final class FreshStarts {
     pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     switch (lack) {
       case MemoryAccount.Spent _ -> {
-        RequestMemory own = exchange.memory();
-        own.expectNothing();
-        if (ranShort || !own.willHaveRoom(own.limitBytes() / 2)) {
-          // What stalled downloads hold would otherwise come back only when their clients please.
-          Recipient.parkStalled(own.limitBytes() / LIMIT_PER_PARKING);
-        }
         // One that has had its turn in vain leaves others time to end, and holds up none meanwhile.
         if (ranShort) {
           sleep(nanos);

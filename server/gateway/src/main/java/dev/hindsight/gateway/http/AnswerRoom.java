@@ -37,6 +37,10 @@ public final class AnswerRoom {
     release = next;
   }
 
+  public void free() {
+    freeWith(() -> {});
+  }
+
   /**
    * Refuses a long answer, or begins it. Its client sets the pace from then on.
    *

@@ -483,7 +483,7 @@ public final class Exchange {
     if (connection.isClosing()) {
       connection.timer.disarmIfClear();
     }
-    answerRoom.freeWith(() -> {});
+    answerRoom.free();
     connection.endParking();
     memory.close();
     text.makeWay();

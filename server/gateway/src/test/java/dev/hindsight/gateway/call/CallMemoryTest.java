@@ -86,6 +86,15 @@ class CallMemoryTest extends OnOneCall {
 
   @Test
   void aStalledDownloadMovesToDiskForAQueryThatNeedsItsMemory() throws Exception {
+    assertServedBesideAStalledDownload(false);
+  }
+
+  @Test
+  void andForOneThatIsRefusedSoThatItsNextTryIsServed() throws Exception {
+    assertServedBesideAStalledDownload(true);
+  }
+
+  private void assertServedBesideAStalledDownload(boolean young) throws Exception {
     long limit = MemoryAccount.PROCESS.limitBytes();
     int parts = 256;
     byte[] part = "x".repeat(128 << 10).getBytes(US_ASCII);
@@ -103,14 +112,21 @@ class CallMemoryTest extends OnOneCall {
         };
     try (Socket stalled = server.open("GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n")) {
       begun.await();
+      Function<Call, Object> large =
+          call ->
+              call.carryThrough(
+                  () -> {
+                    call.exchange().memory().hold().resize(limit / 4);
+                    return "done";
+                  });
+      for (int tries = 0; young && !askYoung(large).equals("done"); tries++) {
+        assertTrue(tries < 300, "it is still refused");
+        Thread.sleep(100);
+      }
       steps =
           call -> {
-            Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
-            return call.carryThrough(
-                () -> {
-                  call.exchange().memory().hold().resize(limit / 4);
-                  return "done";
-                });
+            Fiber.sleepNanos(young ? 0 : Admission.REFUSABLE_NANOS);
+            return large.apply(call);
           };
       assertEquals(200, server.send(server.request("/?timeout=60")).statusCode());
 
@@ -118,6 +134,25 @@ class CallMemoryTest extends OnOneCall {
       String chunk = "20000\r\n" + new String(part, US_ASCII) + "\r\n";
       assertTrue(all.endsWith("\r\n\r\n" + chunk.repeat(parts) + "7\r\nthe end\r\n0\r\n\r\n"));
     }
+  }
+
+  @Test
+  void aQueryWhoseSnapshotIsGoneTakesAnotherUnlessItsClientNamedIt() throws Exception {
+    assertEquals("done", ask(call -> loseOneSnapshot(call, ReadScope.NEWEST)));
+    assertTrue(ask(call -> loseOneSnapshot(call, 0)).contains("is gone"));
+  }
+
+  private String loseOneSnapshot(Call call, long version) {
+    admit(call);
+    call.readWithin(new ReadScope(version, null));
+    int[] tries = {0};
+    return call.carryThrough(
+        () -> {
+          if (tries[0]++ == 0) {
+            throw new HindsightException(ErrorCode.VERSION_GONE, "version 0 is gone");
+          }
+          return "done";
+        });
   }
 
   @Test
