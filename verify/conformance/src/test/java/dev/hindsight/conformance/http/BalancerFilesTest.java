@@ -27,7 +27,9 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -44,13 +46,19 @@ class BalancerFilesTest extends OnSmallCluster {
   @TempDir Path folder;
 
   private Balancer start(String program, int port, int gatewayPort) throws IOException {
+    return start(program, port, gatewayPort, UnaryOperator.identity());
+  }
+
+  private Balancer start(String program, int port, int gatewayPort, UnaryOperator<String> edit)
+      throws IOException {
     Balancer balancer =
         new Balancer(
             program,
             folder,
             port,
             text ->
-                text.replaceAll("(?m)^ *(proxy_)?ssl_.*", "")
+                edit.apply(text)
+                    .replaceAll("(?m)^ *(proxy_)?ssl_.*", "")
                     .replaceAll(" ssl( crt \\S+| verify .* sparql.example)?( alpn \\S+)?", "")
                     .replace("https://gateways", "http://gateways")
                     // Stalled clients get seconds for minutes.
@@ -169,6 +177,33 @@ class BalancerFilesTest extends OnSmallCluster {
     } finally {
       answer.complete(200);
       gateway.stop(0);
+    }
+  }
+
+  /** One that was just connecting to it when it is marked down would end with no status. */
+  @Test
+  void haproxyAvoidsADeadGatewayBeforeItFailsItsRequests() throws Exception {
+    CompletableFuture<Integer> ok = CompletableFuture.completedFuture(200);
+    var ready = new AtomicReference<>(ok);
+    HttpServer dying = standIn(ready, CompletableFuture.completedFuture(201), new Semaphore(0));
+    HttpServer other = standIn(new AtomicReference<>(ok), ok, new Semaphore(0));
+    int port = TestCluster.freePorts();
+    UnaryOperator<String> neverMarkedDown =
+        text ->
+            text.replace("fall 5", "fall 9999")
+                .replace("db1:7070", "127.0.0.1:" + dying.getAddress().getPort());
+    Client through = new Client("http://127.0.0.1:" + port, List.of());
+    try (var _ = start("haproxy", port, other.getAddress().getPort(), neverMarkedDown)) {
+      await(() -> through.get("/sparql").status() == 201);
+      ready.set(CompletableFuture.failedFuture(new IOException("it hangs up")));
+      await(
+          () ->
+              Stream.generate(() -> through.get("/sparql"))
+                  .limit(20)
+                  .allMatch(reply -> reply.status() == 200));
+    } finally {
+      dying.stop(0);
+      other.stop(0);
     }
   }
 
