@@ -104,6 +104,9 @@ class CallMemoryTest extends OnOneCall {
           Exchange exchange = call.exchange();
           exchange.memory().hold().insist(limit / 4 * 3);
           exchange.answerRoom().begin(limit / 4 * 3, 0);
+          if (young) {
+            exchange.memory().linger();
+          }
           begun.countDown();
           for (int sent = 0; sent < parts; sent++) {
             exchange.response().part(part, part.length);
