@@ -116,6 +116,12 @@ class RandomFaultsTest {
     weather(Long.getLong("seed", 0), Integer.getInteger("seeds", USUAL_SEEDS) / 9, kind);
   }
 
+  /** In this one, a lost ledger's keepers have all moved to nodes that its file lacks. */
+  @Test
+  void norDoesOneThatOnceDid() {
+    assertEquals(List.of(), new Storm(3_100_600, Storm.Kind.BUSY).run());
+  }
+
   @Test
   void aSeedAlwaysTellsTheSameStory() {
     Storm first = new Storm(1);

@@ -120,7 +120,8 @@ record Hearing(
 
   /** Throws what the start must wait for, or why the order cannot be followed. */
   void requireEnough() {
-    if (best.last().era() == 0) {
+    // Where keepers have moved, finding them is the better advice.
+    if (best.last().era() == 0 && (isForced() || !hasMoved())) {
       commits().requireNoneAhead();
     }
     if (isForced()) {
