@@ -81,3 +81,33 @@ Two more testers found these looser than their earlier forms.
 | `LoneWitnessTest` | Two assertions had been turned around | Both are back, and expected to fail: [what a waived store alone kept](waived-store-alone-kept-anothers-change.md) |
 
 An override of a working ledger still does nothing, since `ledger-rebuild` implies one and must succeed when it has nothing to do. `ReplicasTest` needed no change: `OverloadedStoreTest` asserts that congestion ends, and `BriefWorkTest.pausesDoNotKeepASurgesSheddingGoing` that it ends under a steady load too.
+
+## The third check
+
+A tester who wrote none of this compared each test at 81c9357d, by reading, with its form at 449ae540, and with 49d115d8, 5d7bee32 or its first form where a row says so.
+
+| Test | Verdict | What can now pass |
+|---|---|---|
+| `HiddenWritesTest.aDropGoesUnnoticed` | **Looser** as it lost its mark. Stricter on the cache and on each answer | A gateway that ends a tenant's view at a hidden drop: `view` is no longer asserted, and `ViewsTest` checks only the log. The copy's rebuild was forbidden, and is now required |
+| `KeptStatesTest`, `ChangeLogTest` (5d7bee32) | Stricter on keeping history. **Looser on room:** 17 rows said that history leaves room for writes | A load that fills the disk. The refusal that took the rule's place, `SegmentShelf.requireRoom`, has no test |
+| `Scene.putBack` | **Another fault:** gateways get old disks, and were wiped | A wrong start beside wiped gateways, in the scenes that use it. Three new scenes wipe them |
+| `HighWaterScenesTest`, and the case deleted from `RelayTest` | Stricter: no query reads the write, and `GatewayWitnessTest` wants it on disk | |
+| `PromotionTest` (a2298dc9) | Stricter than at 449ae540. **Slightly looser** than at first | Old answers from the cache, `/data` or `/changes?wait` once a lease has run out. Those are tried only where no lease was given |
+| `RandomFaultsTest` (49d115d8) | As strict on storms and most rates. **Still looser** in two ways | A checker that has gone blind, since CI does not run `verify/planted-bugs`. Waivers had to occur in a tenth of 100 storms; `Rejoin` must in a thirtieth of 540 |
+| `BriefWorkTest.aNewProcessBounds…`, deleted | Replaced by `HeavyBurstTest.norAreThoseOfItThatAreReadLate`, which is narrower | A new process that has timed a few requests as quick, and lets in 400 that it reads late |
+| `LoadScenesTest` | Stricter than at 449ae540. The first query may still take 20 ms plus its disk time | Nothing that matters: the commits that it applies are bounded |
+| `ReplacedMemberScenesTest.queriesGoOn…` | One assertion is turned around, rightly: most gateways now renew the lease. The refusal and a second ledger's wait are both tested | |
+| `RootTokenTest` | As strict on safety | A revocation without stores ends as unknown, not as refused, and its token gets 503 meanwhile |
+| `ConcealedNamesTest` | As strict for a leak of plain text | Scratch files that are compressed but not encrypted; it looks for one literal |
+| `SeatTest` (5d7bee32) | Stricter: no write may be refused, through real admission | Writes that are not shed with queries, which is the fix |
+| `QueriesTest`'s wide query (5d7bee32) | As strict against the manual's limits | 12,000 patterns, which the manual allows |
+| `RandomBackupTest` (e9d985ea) | Stricter: real kills, more damage, earlier versions | A name in place of its digest. A refused `restore --store`, which is new |
+| `BackupKeysTest` (5d7bee32) | As strict on data | The repeat of a write that a restore undid gets 400, as the manual says |
+| `Costs`, `Clients`, `OverloadedStoreTest`, `SearchTest` (5d7bee32); `Operator` | Stricter | |
+| The fault checker's `Excuses`, `Service`, `Downtime`, `Needs` | Stricter: excuses are bounded by store, kind of request and time | |
+| `ForcedStarts.startExcused` | Unchanged: looser, and rightly | As before |
+| `LoneWitnessTest` | Both old assertions are back, expected to fail | The two cases, which are an open bug |
+| `ColdStartsTest`, `LedgerFaultsTest`, `LostCommitsTest`, `RestartScenesTest`, `ServiceAsOneCallTest`, `ConsoleUpdatesTest`, `UndoRunbookTest`, `WideDataTest`, `ServingCopiesTest`, `ReplicaRunbooksTest`, `HeavyBurstTest`, `CallTest`, `DoubtfulUpdateTest` | As strict or stricter. `CallTest` first warms its classes up | |
+| All other changed tests | Only new cases, or shared set-up | |
+
+Since then, `aDropGoesUnnoticed` again asserts that the view serves, and that it was not reset.

@@ -96,9 +96,12 @@ class HiddenWritesTest extends OnSmallCluster {
     }
     assertEquals(List.of("2"), client.rows(count));
     String before = metric(BUILDS);
-    cluster.ledger().amend(new LayoutChange.DropStore("c")).join();
-
-    assertEquals("cache", tenant.query(count).ok().header("Hindsight-Served"));
+    assertUnnoticed(
+        "a drop",
+        () -> {
+          cluster.ledger().amend(new LayoutChange.DropStore("c")).join();
+          assertEquals("cache", tenant.query(count).ok().header("Hindsight-Served"));
+        });
     // The copy serves on until a successor, which lacks the dropped terms, takes over.
     await(
         () -> {
