@@ -3,7 +3,7 @@
 Status: open
 
 - **Found by** the fault checker. No answer was wrong and no write lost, in any of these runs or their repeats.
-- **Tests,** expected to fail: those of [late refusals on a starved cluster](starved-cluster-refuses-late.md).
+- **Tests,** expected to fail: those of [work that is refused late](unforeseen-work-is-refused-late.md), and `CommitLagsTest.noWriteIsLetInOnceAllCommitsAreKnownToEndTooLate`.
 
 ## Seed 3
 
@@ -19,7 +19,7 @@ The cores are full for the whole run, not only at its start. By the kernel's cou
 
 1. [Busy voters were taken for dead](busy-voters-taken-for-dead.md). Fixed: the last run had no such 503. Its one failed write ran out of time.
 2. [A starved loop let in too much](cold-start-gives-timeouts.md), and [panels waited for a fill](fill-waiters-time-out.md) until their deadline. Those now get 429.
-3. [That 429 can come late](starved-cluster-refuses-late.md). This is open, so the seed still fails.
+3. [That 429 can come late](starved-cluster-refuses-late.md). Its causes are fixed, and the seed has since held.
 
 ## The others
 
@@ -27,11 +27,26 @@ The journal has no whole command line for most of them, so those repeats follow 
 
 | Seed | Had | Repeat | Cause |
 |---|---|---|---|
-| 31 | A late scan, and a late 429 | On 1b8f210d, two panels of the load's first seconds got 504 | As for seed 3. The scan itself did not come again |
+| 31 | A late scan, and a late 429 | On 1b8f210d, two panels got 504. On 0f2efdf3, on three cores and beside a build, nothing got 504; but it **failed,** since 2 of 17,677 refusals took 1.3 and 1.5 s, before the first fault | As for seed 3. The scan did not come again, and the last two refusals were not traced |
 | 7102 | Late panels | On 96b7fb52, none; but four panels and two others got a late 429 | Bugs 2 and 3 |
 | 1 | Late panels while the first copies were built | Held on 1b8f210d, which explains nothing | Bug 2, by its description |
 | 45001 | A late 429 after a cold start | Not run: it needs six cores | Bug 3, by its description |
-| 8814 | A load past its deadline amid splits | Held on 6352ac01, with `--features splits` | **Not traced,** and it has no test |
+| 8814 | A load past its deadline amid splits | See below | Probably starved cores, and not the splits |
 | 2 | Late panels in the first 45 s, and a busy `umount` | On 1c32cb4b, beside another test on its cores: three panels and one other query got a late 429 before the first fault. Four power cuts passed | Bugs 2 and 3. The checker took a killed node for gone before Linux had closed its files; it now waits until that is a zombie |
 
 Seed 2's first repeat **failed and has no verdict.** Another program's mount namespace held copies of its disks' mounts, so after the first power cut the kernel kept the dead file systems, and a node could not start. Another test's cluster then took its ports, and answered its last reads.
+
+## Seed 8814
+
+Its history and its exact options were not kept, so its cause is inferred. It shared four cores with a build. Each of these ran once, on three nodes and four cores, with `auto-shard on --bound 1m`:
+
+| Commit | Load | Busy loops beside it | Result |
+|---|---|---|---|
+| 5d7bee32 | The seed, for 100 s | None | Held |
+| 274cf0d3, its own | The same at a lower rate | Ten, each in a session of its own | **Failed:** 471 writes and 963 queries, most of them before the first split. Two scans could not be judged, with too many writes in doubt |
+| Before eaca191f | Small writes and loads with `timeout=10` | Ten, in one session | None failed in 19 splits. The slowest load took 1.7 s, against 0.6 s before them |
+| The same | The same | 24, each in a session of its own | 51 loads got 503, those that were looked at with the seed's error, though no shard was split |
+
+So starvation alone gives the error, and splits alone did not. A gateway always lets four writes in, to learn when their stores have caught up. If every commit takes longer than its timeout, those end with their outcome unknown. No other way to learn that has been tried.
+
+The recovery of 115 s fits the checker's wait for all nodes to be ready at once: a node is not ready while it opens a new half, and one split began every two or three seconds. That was not reproduced.

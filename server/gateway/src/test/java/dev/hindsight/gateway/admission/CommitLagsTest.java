@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitLagsTest extends Simulation {
   private final CommitLags lags = new CommitLags(_ -> CompletableFuture.completedFuture(false));
@@ -42,6 +43,16 @@ class CommitLagsTest extends Simulation {
     assertTrue(admitted(4 * SECOND) < 140, admitted(4 * SECOND) + " slow ones");
     assertTrue(admitted(20 * MILLI) >= 600, admitted(20 * MILLI) + " afterwards");
     assertEquals(4000, admitted(100 * MILLI));
+  }
+
+  /** As on starved cores, where each runs past a timeout of 10 s, with its outcome unknown. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void noWriteIsLetInOnceAllCommitsAreKnownToEndTooLate() {
+    offer(1, 15 * SECOND, 0, 60);
+    after(31 * SECOND, admitted::clear);
+    run();
+    assertEquals(0, admitted.size());
   }
 
   @Test
