@@ -4,10 +4,14 @@ import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -34,7 +38,11 @@ public final class NameDates {
 
   private static final String YEAR_FIRST = CENTURY + "\\d\\d" + GAP + "*" + MONTH + GAP + "*" + DAY;
 
-  private static final List<Form> FULL = Form.ofDays(YEAR_FIRST + "|" + PAIRS, GAP + "*", YEAR);
+  private static final String YEAR_LAST =
+      "(?!" + CENTURY + "\\d\\d(?<t>[-._])" + MONTH + "\\k<t>" + DAY + "(?!\\d|\\k<t>\\d))" + YEAR;
+
+  private static final List<Form> FULL =
+      Form.ofDays(YEAR_FIRST + "|" + PAIRS, GAP + "*", YEAR_LAST);
   private static final List<Form> SHORT = Form.ofDays(YEAR_FIRST, GAP, "(?<y>[1-3]\\d)(?!\\d)");
 
   /** A month, a week or a quarter before its year, unless it is a counter. */
@@ -52,9 +60,14 @@ public final class NameDates {
     }
 
     static List<Form> ofDays(String others, String gap, String year) {
-      String day = "(?<d>" + DAY + ")" + gap;
-      String month = "(?<m>" + MONTH + ")" + gap;
-      return List.of(of(others, day + month + year), of(others, month + day + year));
+      String day = "(?<d>" + DAY + ")";
+      String month = "(?<m>" + MONTH + ")";
+      // Its two gaps are alike, unless the month has a name.
+      String gaps =
+          "%%s(?=%1$s|%2$s\\d+%1$s|(?<g>%2$s)\\d\\d?\\k<g>\\d)%2$s%%s%2$s".formatted(NAMED, gap);
+      return List.of(
+          of(others, gaps.formatted(day, month) + year),
+          of(others, gaps.formatted(month, day) + year));
     }
 
     /** The last, since an earlier one may be a folder's. */
@@ -121,9 +134,19 @@ public final class NameDates {
   }
 
   private static long datesIn(List<String> names, Form form) {
-    List<List<String>> dates =
-        names.stream().map(name -> form.dates(name).map(MatchResult::group).toList()).toList();
-    return dates.stream().distinct().count() < 2 ? 0 : dates.stream().mapToLong(List::size).sum();
+    Map<String, Set<Integer>> countsByLayout = new HashMap<>();
+    List<List<String>> dates = new ArrayList<>();
+    for (String name : names) {
+      dates.add(form.dates(name).map(MatchResult::group).toList());
+      countsByLayout
+          .computeIfAbsent(plain(name).replaceAll("\\d", "0"), _ -> new HashSet<>())
+          .add(dates.getLast().size());
+    }
+    // If a name of the same layout has no date there, those digits are a time or a counter.
+    boolean byChance = countsByLayout.values().stream().anyMatch(counts -> counts.size() > 1);
+    return byChance || dates.stream().distinct().count() < 2
+        ? 0
+        : dates.stream().mapToLong(List::size).sum();
   }
 
   /** A number before a year may be a counter. The reading that leaves no gaps is the one meant. */

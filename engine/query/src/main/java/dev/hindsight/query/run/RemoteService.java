@@ -1,5 +1,7 @@
 package dev.hindsight.query.run;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -11,6 +13,7 @@ import dev.hindsight.query.Endpoints;
 import dev.hindsight.sparql.ServiceBody;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -39,6 +42,8 @@ final class RemoteService {
 
   /** The choices that pick rows, and not only values. */
   private static final Pattern PICKS = Pattern.compile("(?i) (RAND|LIMIT|OFFSET|REDUCED) ");
+
+  private static final Pattern ASSIGNED = Pattern.compile("(?iU)AS\\s*[?$](\\w+)");
 
   /** An answer is not held up for longer by the count before it. */
   private static final long COUNT_MILLIS = 5000;
@@ -88,6 +93,11 @@ final class RemoteService {
   /** Whether even the number of its solutions may be a matter of chance. */
   private boolean isRandom() {
     return chooses() && PICKS.matcher(withoutStrings()).find();
+  }
+
+  /** The variables that the body gives the value of an expression. */
+  Set<String> computed() {
+    return ASSIGNED.matcher(body).results().map(each -> each.group(1)).collect(toSet());
   }
 
   private String withoutStrings() {

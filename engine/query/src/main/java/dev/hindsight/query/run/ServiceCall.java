@@ -85,7 +85,8 @@ final class ServiceCall {
     recall();
     BitSet joined = new BitSet();
     if (whole == null) {
-      List<ServiceRequest> requests = ServiceRequest.of(run, input, names, slots);
+      List<ServiceRequest> requests =
+          ServiceRequest.of(run, input, names, slots, remote.computed());
       // Not reserved by the run, which forgets its reservations along with its terms.
       try (MemoryAccount.Holding held = run.account().open()) {
         held.resize(

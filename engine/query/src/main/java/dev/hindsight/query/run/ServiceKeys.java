@@ -1,6 +1,5 @@
 package dev.hindsight.query.run;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -127,13 +126,7 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
     List<String> tests = new ArrayList<>();
     tests.add("!BOUND(" + name + ")");
     isAmong("STR(" + name + ")", texts.stream()).ifPresent(tests::add);
-    // Virtuoso has two encodings of text beyond ASCII, which differ until a function has read both.
-    isAmong(
-            "SUBSTR(STR(" + name + "), 1)",
-            texts.stream()
-                .filter(text -> !US_ASCII.newEncoder().canEncode(text))
-                .map("SUBSTR(%s, 1)"::formatted))
-        .ifPresent(tests::add);
+
     isAmong(name, spellings(column)).ifPresent(tests::add);
     terms(column).stream()
         .filter(term -> rounds && isFraction(term))

@@ -1,5 +1,7 @@
 package dev.hindsight.query.run;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -25,7 +28,8 @@ record ServiceRequest(ServiceKeys keys, List<int[]> rowsOfKeys) {
   private static final int TERM_BYTES = 48;
 
   /** One for the rows that bind the same variables. */
-  static List<ServiceRequest> of(QueryRun run, Batch input, List<String> names, int[] slots) {
+  static List<ServiceRequest> of(
+      QueryRun run, Batch input, List<String> names, int[] slots, Set<String> computed) {
     Map<List<String>, Map<List<Term>, IntStream.Builder>> rows = new LinkedHashMap<>();
     for (int row = 0; row < input.size(); row++) {
       List<String> variables = new ArrayList<>();
@@ -33,7 +37,9 @@ record ServiceRequest(ServiceKeys keys, List<int[]> rowsOfKeys) {
       for (int column = 0; column < slots.length; column++) {
         int id = input.value(slots[column], row);
         Term term = id == Terms.UNBOUND ? null : run.terms().term(id);
-        if (term != null && (term.kind() == TermKind.BLANK || canBeWritten(term))) {
+        if (term != null
+            && (term.kind() == TermKind.BLANK
+                || canBeWritten(term, computed.contains(names.get(column))))) {
           variables.add(names.get(column));
           key.add(term.kind() == TermKind.BLANK ? ServiceKeys.STRANGER : term);
         }
@@ -54,9 +60,11 @@ record ServiceRequest(ServiceKeys keys, List<int[]> rowsOfKeys) {
   }
 
   /** Any other term is left to the join here. */
-  private static boolean canBeWritten(Term term) {
+  private static boolean canBeWritten(Term term, boolean computed) {
     return TermRules.problem(new Slice().set(term)) == null
         && KeyForm.of(term) != KeyForm.NOTHING
+        // Virtuoso has several encodings for such text, and a function of one can crash it.
+        && (!computed || US_ASCII.newEncoder().canEncode(term.text()))
         // SPARQL undoes these escapes before it reads a string.
         && !term.text().contains("\\u")
         && !term.text().contains("\\U");

@@ -19,6 +19,7 @@ final class TimeCut {
   private final long through;
   private final Instant wanted;
   private Instant lastTaken = Instant.MIN;
+  private Instant highestTaken = Instant.EPOCH;
   private @Nullable Instant firstLeft;
 
   TimeCut(long through, Instant wanted) {
@@ -30,6 +31,7 @@ final class TimeCut {
   boolean takes(long version, Instant time) {
     if (!time.isAfter(wanted)) {
       lastTaken = time;
+      highestTaken = time.isAfter(highestTaken) ? time : highestTaken;
       return true;
     }
     if (through - version >= CommitNotes.EXACT_TIMES) {
@@ -50,12 +52,19 @@ final class TimeCut {
             .formatted(Instant.ofEpochSecond(second), Instant.ofEpochSecond(second + 1)));
   }
 
-  /** Refuses the cut after a version if what came later shows that the next date was wrong. */
+  /** Refuses the cut after a version if other dates show that one beside it was wrong. */
   void confirm(ChainReader reader, long version) throws IOException {
     if (wanted.equals(Instant.MAX)) {
       return;
     }
     Instant saved = Instant.ofEpochMilli(reader.chain.head().millis());
+    Instant base = Instant.ofEpochMilli(reader.chain.base().millis());
+    require(
+        lastTaken.equals(Instant.MIN)
+            || (lastTaken.isAfter(highestTaken.minus(ROUNDING))
+                && lastTaken.isAfter(base.minus(DELAY))),
+        version,
+        "its date, %s, is before an earlier version's".formatted(lastTaken));
     Instant left = firstLeft;
     if (left == null) {
       require(saved.isBefore(Instant.now().plus(DELAY)), version, "the backup is dated " + saved);
@@ -92,7 +101,7 @@ final class TimeCut {
 
   private static RuntimeException wrongClock(long version, String sign) {
     return Usage.error(
-        "a clock was wrong, so writes after version %d may be from before that time: %s; give --to a version"
+        "a clock was wrong, so that time may not fall just after version %d: %s; give --to a version"
             .formatted(version, sign));
   }
 }

@@ -67,6 +67,7 @@ class SavedVersionTest {
     Instant later = SECOND.plusSeconds(9_000);
     List<Executable> spoiled =
         List.of(
+            () -> versionAt(10_000, 3, later, 1_000, -3_600_000, 20_000),
             () -> versionAt(30_000, 3, later, 1_000, 3_600_000, 20_000),
             () -> versionAt(10_000, 3, later, 1_000, 3_600_000, 20_000),
             () -> versionAt(10_000, 2, SECOND.plusSeconds(20), 1_000, 3_600_000),
@@ -74,6 +75,7 @@ class SavedVersionTest {
     for (Executable restore : spoiled) {
       assertTrue(assertThrows(HindsightException.class, restore).getMessage().contains("clock"));
     }
+    assertEquals(3, versionAt(30_000, 3, later, 1_000, -3_600_000, 20_000));
     assertEquals(0, versionAt(0, 3, later, 1_000, 3_600_000, 20_000));
     assertEquals(1, versionAt(10_000, 3, later, 1_000, 20_050, 20_000));
   }

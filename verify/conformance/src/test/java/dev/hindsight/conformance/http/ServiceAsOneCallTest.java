@@ -564,12 +564,11 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         rows("SELECT ?s { VALUES ?o { 'NaN'^^xsd:double 7 } SERVICE <E> { ?s :p ?o } }"));
   }
 
-  /** At Virtuoso, a result of STR equals no constant that is not ASCII. */
+  /** Virtuoso matches no computed text beyond ASCII, and a function of one can crash it. */
   @Test
   void aComputedTextWithAnAccentFindsItsRow() {
-    hold(":a :label 'Paracétamol'@fr . :b :label 'Aspirine'@fr . " + each(50, ":s# :label 'é#' ."));
-    cap = 10;
-    answers = text -> evaluate(text.replaceAll("(IN \\(|, )\"Paracé", "$1\"none"));
+    hold(":a :label 'Paracétamol'@fr . :b :label 'Aspirine'@fr . :c :label 'é' .");
+    answers = text -> text.contains("é") ? null : evaluate(text);
     assertEquals(
         List.of("urn:a", "urn:b"),
         rows(
