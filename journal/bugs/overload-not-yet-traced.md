@@ -1,16 +1,28 @@
-# Misses under overload that have no test of their own
+# Misses under overload that were seen in large runs
 
 Status: open
 
-All were found by runs of the benchmark or of overload checks. Reruns were one each, on five cores of a shared machine, with answers checked.
+All were found by runs of the benchmark or of overload checks. Reruns were one each, on four cores of a shared machine, with answers checked.
 
-| How it showed | Likely cause, and why it has no test |
-|---|---|
-| At 6 billion edges and 100,000 queries a second, 14% timed out and none was refused. | [The drivers' small pools](full-pool-looks-like-a-closed-loop.md). One overloaded node with 34 connections showed the same: 80% timed out in the driver, and none was refused. The large run was not repeated. |
-| At five times the peak, 47% of the peak was served, and refusals took 1.7 s. | A refusal costs an eighth of a query. A model given that figure would fail whatever the code did. One node on two cores still served 46%, against 39% before [late refusals](../late-refusals.md). Refusals' p99 was 0.6 s once sent, and 6.6 s with the wait in the driver. At twice the peak it served 69%, against 65%. |
-| One client's long queries made another's panels 5.5 times slower. | Unknown. Only timing shows it. Beside six endless queries on two loops, another client's scans took 1.4 times as long and none was refused. That run had no views, so it rules nothing out. |
-| Four gateways refused 78% of a closed loop on 256 connections, and three queries failed. | The refusals match `BriefWorkTest.manyClientsThatEachAwaitTheirAnswerAreNotRefused`. The failures are unexplained. |
-| A saturated cluster had no serving copy after 140 s. | The build got too little CPU. Only timing shows it. |
-| A patch waited 20 s beside stalled readers of a nearly full copy. | The pauses of `RewriteThrottle`, which are [now shorter](copy-passes-its-slack.md). It was not run again. |
+| How it showed | What is known | Test |
+|---|---|---|
+| At 6 billion edges and 100,000 queries a second, 14% timed out and none was refused. | [A small pool](full-pool-looks-like-a-closed-loop.md) does the same: see below. The large run was not repeated. | `FullPoolTest.theExcessOfATinyPoolIsRefusedToo`, expected to fail |
+| At five times the peak, 47% of the peak was served, and refusals took 1.7 s. | A refusal costs about an eighth of a query, and a profile showed little of that in Java. One node with a peak of 4,100 a second served 2,850 of 24,000, and refusals waited 7 s in the driver. | `FullPoolTest.fiveTimesThePeakStillHasThePeakServed`, expected to fail. It is a model, and is given that cost. |
+| Four gateways refused 78% of a closed loop on 256 connections, and three queries failed. | The failures are unexplained. | `BriefWorkTest.manyClientsThatEachAwaitTheirAnswerAreNotRefused`, expected to fail |
+| One client's long queries made another's panels 5.5 times slower. | Not reproduced. Beside eight endless queries, panels from views, the copy and the stores took up to 1.5 times as long. Beside eight streams of 0.1 s queries they took up to 1.8 times. | None |
+| A saturated cluster had no serving copy after 140 s. | Probably [the build's reads in turn](../large-copies.md#a-build-under-overload), which were fixed. On full cores, small copies now came in 3 to 15 s. The large run was not repeated. | `ReadAheadTest` guards that fix. |
+| A patch waited 20 s beside stalled readers of a nearly full copy. | The pauses of `RewriteThrottle`, which are [now shorter](copy-passes-its-slack.md). It was not run again. | None |
 
 One more is a deliberate bound: an unread answer breaks off once its client's share of the disk is full.
+
+## Six nodes under an open loop
+
+`bench dashboards` on 24 stores, three gateways and two relays, with `--max-timeout 10s`. It sent 560 panels and 1,000 other queries a second. No answer was wrong.
+
+| Panels and queries | Answered | Refused | Failed | Refusals' p99.9 |
+|---|---:|---:|---:|---:|
+| From a cold start, for 30 s | 11,851 | 34,804 | 0 | 317 ms |
+| Beside bulk loads | 12,939 | 10,587 | 0 | 223 ms |
+| The relays' nodes paused for 6 s, and with them the ledger's majority | 18,061 | 7,269 | 5,873; those shown were 503 | 258 ms |
+| 8,000 queries a second | 30,328 | 72,409 | 0 | 324 ms |
+| The same over 48 connections | 63,941 | 0 | 38,809 | |

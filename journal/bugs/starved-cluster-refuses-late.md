@@ -1,6 +1,6 @@
 # A cold or starved cluster refused some requests late
 
-Status: fixed. [Work that nobody could foresee](unforeseen-work-is-refused-late.md) is open.
+Status: open, in part. [Work that nobody could foresee](unforeseen-work-is-refused-late.md) is open too.
 
 - **Found by** the fault checker: `faults --seed 3 --duration 110s --nodes 5 --gateways 5 --faults kill,pause` on four cores.
 - **How it showed.** 41 of 10,748 refusals took over a second, most of them 9 s.
@@ -35,6 +35,17 @@ The seed up to its first recovery, one run each. Each row adds to the last.
 | For its first 512 (the whole seed) | 0 | 188 | |
 
 Wrong guesses: that it is enough to refuse until the late ones have ended, when a second's arrivals then made the next batch; that 32 fibers make a loop warm; and that compilers should give way, which gave 18 late refusals and an election.
+
+## What remains
+
+Seed 3 then held in two whole runs, and seed 2 up to its first recovery.
+
+`faults --seed 7102 --writes 90 --stores alpha,beta,gamma,delta --nodes 0 --shards 1 --duration 110s --settle 0` **still fails,** with 20 processes on four cores. 110 of 46,456 refusals took 1 to 1.5 s. All but one came together, on one gateway in the load's first seconds. That looks like one stall of its process, whose cause was not traced, and it has no test. The run also learned no plan for one of its faults to mislead.
+
+The fix brought two bugs, which a reading found and which are in no release:
+
+- A holder that turned away forwarded queries never began its copy (`ServingCopiesTest.aHolderThatOnlyTurnsAway...`).
+- A query that was weighed early could keep a snapshot from before its wait (`CallTest.soDoesOneThatHadASnapshot...`).
 
 ## Costs
 
