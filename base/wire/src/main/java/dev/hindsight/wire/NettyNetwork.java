@@ -25,6 +25,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   private static final int LEAST_LOOPS_FOR_SIDE = 3;
 
+  private final Map<String, Long> silentUntilNanos = new ConcurrentHashMap<>();
   private final String cluster;
   private final String self;
   private final KnownLevel level;
@@ -114,8 +115,13 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public boolean isSilent(String node) {
-    Switchboard own = boardsByLoop.get(Fiber.currentLoop());
-    return own != null && own.peer(node, false).isSilent();
+    Long until = silentUntilNanos.get(node);
+    return until != null && System.nanoTime() - until < 0;
+  }
+
+  /** Hears that a loop finds a node silent, as it will at each tick while that lasts. */
+  void foundSilent(String node) {
+    silentUntilNanos.put(node, System.nanoTime() + 2 * Switchboard.TICK_MILLIS * 1_000_000);
   }
 
   /** Says how far away each node is. See {@link #distance}. */

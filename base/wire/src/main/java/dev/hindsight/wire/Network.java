@@ -44,8 +44,7 @@ public interface Network {
   default void learnLevel(int logged) {}
 
   /**
-   * Whether a node has left the calling loop's ping unanswered. A busy one would not, so it is
-   * paused or cut off.
+   * Whether a node has left a ping unanswered. A busy one would not, so it is paused or cut off.
    */
   default boolean isSilent(String node) {
     return false;

@@ -38,7 +38,7 @@ final class Peer {
   }
 
   /** See {@link Network#isSilent}. */
-  boolean isSilent() {
+  private boolean isSilent() {
     return connection == null
         ? wasSilent
         : connection.isSilent() || (wasSilent && !connection.wasGreeted());
@@ -144,7 +144,11 @@ final class Peer {
 
   /** Returns whether it needs another tick. */
   boolean tick() {
-    return connection != null && connection.tick(!calls.isEmpty());
+    boolean waits = connection != null && connection.tick(!calls.isEmpty());
+    if (waits && isSilent()) {
+      board.network().foundSilent(name);
+    }
+    return waits;
   }
 
   private void fail(List<Call> failed, String reason) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's peers, and the two timers that all their calls share. Idle, it sets neither. */
 final class Switchboard {
-  private static final long TICK_MILLIS = 500;
+  static final long TICK_MILLIS = 500;
 
   /** A timeout may fire this late, so that calls with close deadlines share a sweep. */
   private static final long SLACK_NANOS = 10_000_000;

@@ -60,8 +60,8 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
   }
 
   /**
-   * Whether a shard of a store has too few voters left for a write. Only those that fail a probe
-   * count as lost, since a silent one may just be busy. It does not fail.
+   * Whether a shard of a store has too few voters left for a write. Only those that fail a probe or
+   * answer no ping count as lost, since a slow one may just be busy. It does not fail.
    */
   public static CompletableFuture<Boolean> isDown(Network network, Layout layout, int store) {
     CompletableFuture<Boolean> down = CompletableFuture.completedFuture(false);
@@ -72,7 +72,8 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
             left.thenCombine(
                 ask(network, new Replica(shard.id(), voter))
                     .handle((_, failure) -> failure == null ? 1 : 0)
-                    .completeOnTimeout(1, BRIEF_PROBE_MILLIS, TimeUnit.MILLISECONDS),
+                    .completeOnTimeout(
+                        network.isSilent(voter) ? 0 : 1, BRIEF_PROBE_MILLIS, TimeUnit.MILLISECONDS),
                 Integer::sum);
       }
       down = down.thenCombine(left, (known, voters) -> known || voters < shard.majority());
