@@ -206,6 +206,18 @@ class ReplacedMemberScenesTest extends Scene {
   }
 
   @Test
+  void gatewaysThatFellSilentDuringTheWaitCanBeExcused() {
+    begin("abc");
+    kill("c");
+    cutPower();
+    assertWaitsFor("start c");
+    kill("GS");
+
+    assertEquals("", force("", "cGS"));
+    assertServes();
+  }
+
+  @Test
   void aRestartNeedsOnlyHalfOfTheGatewaysAndNotTheirDisks() {
     begin("a b c");
     cluster.putBackGateways(Map.of());

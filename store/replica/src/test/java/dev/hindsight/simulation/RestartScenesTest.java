@@ -38,6 +38,20 @@ class RestartScenesTest extends Scene {
     assertFalse(answers(GATEWAY, 0, "a"));
   }
 
+  @Test
+  void aMemberThatLagsIsNoSignOfALoss() {
+    begin("a,b");
+    kill("3");
+    await(() -> cluster.leader().isPresent());
+    write("A");
+    kill("2bS");
+    cutPower();
+    start("3");
+    cluster.operator.override();
+
+    assertServes();
+  }
+
   private void beginToAddAStore() {
     cluster.clients.amend(OPERATOR, ADD_STORE);
     await(() -> cluster.chronicle.newest().keeping().candidates().containsKey("p"));

@@ -231,8 +231,7 @@ public final class Callers {
     }
     if (!pending.all().isEmpty()
         && grounds(caller, catalog).stream().anyMatch(ground -> pending.changes(ground.key()))) {
-      // A 401 would say that no gateway will ever take it again.
-      throw new HindsightException(ErrorCode.NOT_READY, "the token is being revoked");
+      throw beingRevoked();
     }
     return standing.rights();
   }
@@ -261,7 +260,7 @@ public final class Callers {
       return false;
     }
     if (root != null && root.has(TokenSecrets.hash(secretIn(header)))) {
-      root.requireAsLastKnown();
+      requireRootAsLastKnown(TokenSecrets.hash(secretIn(header)));
     }
     return true;
   }
@@ -270,7 +269,7 @@ public final class Callers {
   public Rights lastKnownRights(Caller caller) {
     Catalog latest = ledger.latest();
     if (caller.isRoot()) {
-      requireNonNull(root).requireAsLastKnown();
+      requireRootAsLastKnown(caller.identity());
     }
     if (latest == null && !caller.isAnonymous()) {
       throw new HindsightException(
@@ -305,6 +304,18 @@ public final class Callers {
               HttpHeaderNames.WWW_AUTHENTICATE,
               Challenges.offeredTo(exchange, policies.latest().policy()));
     }
+  }
+
+  private void requireRootAsLastKnown(String hash) {
+    requireNonNull(root).requireAsLastKnown();
+    if (pending.changes(RootHashes.revoking(hash).key())) {
+      throw beingRevoked();
+    }
+  }
+
+  /** A 401 would say that no gateway will ever take the token again. */
+  private static HindsightException beingRevoked() {
+    return new HindsightException(ErrorCode.NOT_READY, "the token is being revoked");
   }
 
   static HindsightException unauthenticated(String problem) {

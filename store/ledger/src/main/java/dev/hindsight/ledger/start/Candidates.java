@@ -42,12 +42,17 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
     return reports().map(report -> report.notes().ancestry()).distinct().toList();
   }
 
-  /** How many members have a log with the last entry of any keeper. */
-  long intactMembers() {
+  /**
+   * Whether the members show no loss. A majority had each entry that a keeper has, but the absent
+   * ones may be part of it, while others merely lag.
+   */
+  boolean ledgerLooksIntact(int allMembers) {
     Optional<Position> kept = logs(nodes, LogOwner::keeper).max(BY_INDEX).map(Log::last);
-    return logs(members, LogOwner::member)
-        .filter(log -> kept.map(log.outline.lineage()::contains).orElse(true))
-        .count();
+    List<Log> own = logs(members, LogOwner::member).toList();
+    long complete =
+        own.stream().filter(log -> kept.map(log.outline.lineage()::contains).orElse(true)).count();
+    int absent = allMembers - members.size();
+    return complete > 0 && own.size() > allMembers / 2 && complete + absent > allMembers / 2;
   }
 
   private boolean isReplaced(Ancestry history) {

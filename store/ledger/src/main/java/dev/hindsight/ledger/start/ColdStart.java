@@ -205,7 +205,7 @@ public final class ColdStart {
                       HighWaterMark.of(last.catalog()),
                       registered,
                       setup.lessorsAmong(registered),
-                      heard.intactMembers() >= setup.majority(),
+                      heard.ledgerLooksIntact(setup.members().size()),
                       order.nodesGivenUp(last.catalog().layout()));
               return new Hearing(
                   heard,

@@ -16,7 +16,7 @@ import java.util.function.Predicate;
  * @param end where that log ends
  * @param registered the gateways that the log lists
  * @param lessors those among them that may have been renewing an earlier ledger's lease
- * @param ledgerIsIntact whether most members have all that any keeper has
+ * @param ledgerIsIntact see {@link Candidates#ledgerLooksIntact}
  * @param excused the nodes that an operator has given up
  */
 record GatewayHearing(

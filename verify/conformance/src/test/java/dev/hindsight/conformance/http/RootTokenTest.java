@@ -109,6 +109,7 @@ class RootTokenTest {
     cluster.isolate("a", "b");
     assertEquals("503 WRITE_OUTCOME_UNKNOWN", heir.send("DELETE", "/tokens/root").problem());
     assertEquals("503 NOT_READY", second.token("another-root").get("/tokens").problem());
+    assertEquals(503, second.token("another-root").get("/metrics").status());
 
     cluster.networks.heal();
     heir.send("DELETE", "/tokens/root").ok();
