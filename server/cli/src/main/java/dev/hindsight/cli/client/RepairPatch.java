@@ -156,6 +156,7 @@ final class RepairPatch {
     deleteMissed(
         each ->
             Stream.concat(later.applied(each).stream(), later.intended(each).stream())
+                .flatMap(span -> without(span, others.keySet()).stream())
                 .distinct()
                 .toList());
     Map<Long, RepairPatch> undone = new HashMap<>(others);
@@ -187,6 +188,18 @@ final class RepairPatch {
       }
     }
     copy(new VersionSpan(reached, later.all.through()));
+  }
+
+  private static List<VersionSpan> without(VersionSpan span, Set<Long> versions) {
+    List<VersionSpan> parts = new ArrayList<>();
+    long reached = span.after();
+    for (long version : versions.stream().filter(span::has).sorted().toList()) {
+      parts.add(new VersionSpan(reached, version - 1));
+      reached = version;
+    }
+    parts.add(new VersionSpan(reached, span.through()));
+    parts.removeIf(VersionSpan::isEmpty);
+    return parts;
   }
 
   private void copy(VersionSpan writes) throws IOException {

@@ -11,10 +11,12 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands of docs/runbooks/undo-delete.md as they are printed. */
 class UndoRunbookTest extends OnTwoClusters {
@@ -257,6 +259,60 @@ class UndoRunbookTest extends OnTwoClusters {
       assertEquals(export(other).size(), export(primary).size());
       assertEquals(export(other), export(primary));
     }
+  }
+
+  /** Loads triples of one predicate in bulk, and gives the version. */
+  private long load(String predicate, boolean replace) {
+    String file = OnSmallCluster.numbered(2500).replace("<urn:p>", "<urn:" + predicate + ">");
+    return version(primary.send("POST", "/load?store=a&replace=" + replace, "text/turtle", file));
+  }
+
+  private void assertOnlyTheGoodLoadIsLeft() {
+    assertEquals(
+        Map.of("<urn:good>", 2500L),
+        export(primary).stream()
+            .collect(Collectors.groupingBy(quad -> quad.split(" ", 3)[1], Collectors.counting())));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void twoBadReplacementsAreUndoneInEitherOrder(boolean olderFirst) throws IOException {
+    load("good", false);
+    List<Long> bad = List.of(load("older", true), load("newer", true));
+    for (long version : olderFirst ? bad : bad.reversed()) {
+      runSection("Roll the store back", "a", version);
+    }
+    assertOnlyTheGoodLoadIsLeft();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aDeleteAndThenALaterReplacementAreUndone() throws IOException {
+    load("good", false);
+    long delete = version(primary.update("DELETE WHERE { ?s ?p ?o }"));
+    long replacement = load("bad", true);
+    runSection("Add the deleted quads again", "a", delete);
+    runSection("Roll the store back", "a", replacement);
+    assertOnlyTheGoodLoadIsLeft();
+  }
+
+  private void undoADeleteAndThenAnEarlierLoad(String heading) throws IOException {
+    load("good", false);
+    long load = load("bad", false);
+    runSection(heading, "a", version(primary.update("DELETE WHERE { ?s ?p ?o }")));
+    runSection("Roll the store back", "a", load);
+    assertOnlyTheGoodLoadIsLeft();
+  }
+
+  @Test
+  void theRollbackOfADeleteDoesNotReviveAnUndoneLoad() throws IOException {
+    undoADeleteAndThenAnEarlierLoad("Roll the store back");
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anUndeleteDoesNotReviveAnUndoneLoad() throws IOException {
+    undoADeleteAndThenAnEarlierLoad("Add the deleted quads again");
   }
 
   @Test
