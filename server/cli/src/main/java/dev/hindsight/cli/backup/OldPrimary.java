@@ -31,7 +31,8 @@ final class OldPrimary {
 
   /**
    * Whether it answers at its address. If not, this says why. It throws if a gateway there refuses
-   * or fails, since that one may take writes again at any moment.
+   * or fails, since that one may take writes again at any moment. So may one behind a balancer that
+   * finds no gateway ready.
    *
    * @param expected whether to throw if there is no answer at all, too
    */
@@ -44,10 +45,7 @@ final class OldPrimary {
       absence = "another cluster has its address";
       Usage.require(!expected, absence);
     } catch (IOException | HindsightException failure) {
-      if (expected
-          || !Transfers.mayPass(failure)
-          || (failure instanceof HindsightException known
-              && known.code() != ErrorCode.SERVICE_FAILED)) {
+      if (expected || !Transfers.mayPass(failure) || failure instanceof HindsightException) {
         throw failure;
       }
       absence = failure.getMessage();
@@ -107,7 +105,7 @@ final class OldPrimary {
     }
     if (leased.get()) {
       System.err.println(
-          "It answers queries for some more seconds, while its readers move. Writes to this cluster wait until then.");
+          "It answers queries for some more seconds, while its readers move. Writes to this cluster wait until then. If it has gateways of release 0.4.0, stop them now, since those go on answering.");
     }
   }
 

@@ -173,6 +173,11 @@ abstract class OnTwoClusters {
   /** Makes the other cluster a standby whose follower is dead. */
   void attach() throws InterruptedException {
     save();
+    attachToSaved();
+  }
+
+  /** The same with the backup as it is. */
+  void attachToSaved() throws InterruptedException {
     Thread follower = Thread.ofPlatform().start(() -> run(other, "restore", "--follow", saved));
     SmallCluster.await(() -> other.get("/standby").json().has("primary") && hasCaughtUp());
     follower.interrupt();

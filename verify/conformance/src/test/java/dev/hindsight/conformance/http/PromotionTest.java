@@ -4,21 +4,32 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.HttpExchange;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.conformance.Runbook;
 import dev.hindsight.conformance.Shell;
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.HandoverLease;
+import dev.hindsight.gateway.write.StandbyGate;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion leaves one cluster that takes writes, and that one has them all. */
 class PromotionTest extends OnTwoClusters {
@@ -83,6 +94,72 @@ class PromotionTest extends OnTwoClusters {
       assertEquals(0, run(other, "promote"));
     }
     write(other, 1).ok();
+  }
+
+  @Test
+  void soDoesABalancerThatFindsNoGatewayReady() throws Exception {
+    AtomicBoolean ready = new AtomicBoolean(true);
+    try (MockServer balancer =
+        MockServer.start(
+            exchange -> {
+              if (ready.get()) {
+                passToPrimary(exchange, UnaryOperator.identity());
+              } else {
+                exchange.sendResponseHeaders(503, -1);
+                exchange.close();
+              }
+            })) {
+      assertEquals(0, Shell.run("backup", "--url", balancer.address(), saved).status());
+      attachToSaved();
+      ready.set(false);
+      try (var _ = Clock.hurry(10)) {
+        Shell refused = Shell.run("promote", "--url", other.url());
+        assertEquals(1, refused.status());
+        assertTrue(refused.error().contains("--leave-primary"), refused::error);
+      }
+      assertEquals("409 STANDBY", write(other, 1).problem());
+      assertEquals(0, promoteAlone());
+      write(other, 1).ok();
+    }
+  }
+
+  /** The proxy stands in for release 0.4.0, which takes a retired cluster for a plain standby. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRetiredPrimaryOfAnEarlierReleaseGivesNoOldAnswers() throws Exception {
+    attach();
+    String plain = Standby.text(new Standby(true, 1, 1, 1, 0));
+    try (MockServer earlier = MockServer.start(exchange -> passToPrimary(exchange, _ -> plain))) {
+      run(other, "promote", "--primary", earlier.address());
+    }
+    assertFalse(
+        write(other, 1).status() == 200 && primary.query("ASK { ?s ?p ?o }").status() == 200,
+        "the old primary answers without the new one's write");
+  }
+
+  /** Passes a request on, with a change to the state that it asks for. */
+  private void passToPrimary(HttpExchange exchange, UnaryOperator<String> state)
+      throws IOException {
+    String header = StandbyGate.TO.toString();
+    String to = exchange.getRequestHeaders().getFirst(header);
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create(primary.url()).resolve(exchange.getRequestURI()))
+            .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.noBody());
+    exchange
+        .getRequestHeaders()
+        .getOrDefault("Accept", List.of())
+        .forEach(type -> request.header("Accept", type));
+    if (to != null) {
+      request.header(header, state.apply(to));
+    }
+    try (exchange;
+        HttpClient http = HttpClient.newHttpClient()) {
+      var reply = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
+      exchange.getResponseHeaders().putAll(reply.headers().map());
+      exchange.getResponseHeaders().remove("Content-Length");
+      exchange.sendResponseHeaders(reply.statusCode(), 0);
+      exchange.getResponseBody().write(reply.body());
+    }
   }
 
   @Test

@@ -1,0 +1,11 @@
+# Behind a balancer, `promote` took a paused primary for lost
+
+Status: fixed
+
+- **Found by** a tester of the recent fixes.
+- **How it showed.** The backup was taken through HAProxy, and the primary's ledger paused for 35 seconds. `promote` exited 0, and then both clusters took writes.
+- **Cause.** `/ready` fails without the ledger, so the balancer answered with its own 503. [The earlier fix](promote-gives-up-on-a-live-primary.md) stopped only for an error that a gateway had worded.
+- **Fix.** Any HTTP error from that address stops `promote`, which names `--leave-primary`.
+- **Cost.** If a site is lost and its balancer is not, the operator must give that option.
+- **Limit.** A balancer that passes TCP on and closes the connection still looks like a lost site. `--primary` covers that.
+- **Test.** `PromotionTest.soDoesABalancerThatFindsNoGatewayReady`.
