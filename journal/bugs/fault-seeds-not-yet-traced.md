@@ -30,7 +30,7 @@ The journal has no whole command line for most of them, so those repeats follow 
 | 31 | A late scan, and a late 429 | On 1b8f210d, two panels got 504. On 0f2efdf3, on three cores and beside a build, nothing got 504; but it **failed,** since 2 of 17,677 refusals took 1.3 and 1.5 s, before the first fault | As for seed 3. The scan did not come again, and the last two refusals were not traced |
 | 7102 | Late panels | On 96b7fb52, none; but four panels and two others got a late 429 | Bugs 2 and 3 |
 | 1 | Late panels while the first copies were built | Held on 1b8f210d, which explains nothing | Bug 2, by its description |
-| 45001 | A late 429 after a cold start | Not run: it needs six cores | Bug 3, by its description |
+| 45001 | A late 429 after a cold start | As recorded, but on four cores for six, on 0f2efdf3. It **failed:** 27 of 34,647 refusals took up to 1.6 s, 27 of them before the first fault. All else held | Bug 3's kind, in the load's first seconds on a cold cluster; not traced further |
 | 8814 | A load past its deadline amid splits | See below | Probably starved cores, and not the splits |
 | 2 | Late panels in the first 45 s, and a busy `umount` | On 1c32cb4b, beside another test on its cores: three panels and one other query got a late 429 before the first fault. Four power cuts passed | Bugs 2 and 3. The checker took a killed node for gone before Linux had closed its files; it now waits until that is a zombie |
 
