@@ -51,5 +51,3 @@ Old versions and the files of finished loads take nothing of a reserve of 3 GiB,
 At first, room that unknown others took ended a state only then. That was unsafe on a disk that other programs share: 30 GiB of states stayed with 4 free. A load or a merge that needs more fails, gives its room back, and so never keeps the disk in its reserve for 10 s. Serving copies and spills, which ask first what is free, never get there at all.
 
 A node's old versions take at most a quarter of what is free beyond the reserve. So that room now counts twice, which allows for four nodes that cannot be seen, and states yield to any shortage that remains: after three minutes, or after 10 s if they take twice the room.
-
-All of this guessing was later removed: [states no longer give way](bugs/large-history-gives-way-to-writes.md), and loads are refused instead.

@@ -1,11 +1,10 @@
-# Changes or rollback states of over a tenth of a filling disk ended before their time
+# Changes or rollback states of over a tenth of a filling disk end before their time
 
-Status: fixed
+Status: open
 
 - **Found by** a review of the journal.
-- **How it showed.** The oldest were dropped once they took more than was free. Readers got `VERSION_GONE`. Also, a move or drain deleted the last copy of whatever did not fit on the new disks.
-- **Cause.** History and new writes need the same room, and history gave way.
-- **Fix.** It no longer does, and the rules that guessed who had filled the disk are gone. A load is refused, with the reason, before it takes the last half of the disk's reserve. A folder whose history does not fit on its successor stays. `cluster drop-history` frees room; it asks the replicas directly, since the ledger's disks may be full too. Only states from before writes that changed little, which were never promised, still give way.
-- **Cost.** A store that is replaced every night needs nine times its size, or its loads are refused. `-Dhindsight.changesDiskPercent` still caps the changes.
-- **Tried before.** [Assuring a tenth](history-ends-while-the-disk-has-room.md).
-- **Test.** `ChangeLogTest.changesOfMoreThanATenthOutlastAFillingDisk`, `KeptStatesTest.aFullDiskEndsOnlyTheStatesBeforeWritesThatChangedLittle`, and `ReplicaRunbooksTest` for the command. The tests of when history gives way went with that rule. Also tried on three nodes with disks of 200 MB.
+- **How it showed.** The oldest are dropped once they take more than is free. Readers get `VERSION_GONE`.
+- **Cause.** History and new writes need the same room.
+- **What was tried.** [A tenth is now assured, and more while there is room](history-ends-while-the-disk-has-room.md). Assuring all of it was rejected on paper: a nightly replacement of a tenth of the disk keeps seven tenths within the week, and the node then takes no writes until they expire. That needs a command with which an operator gives history up.
+- **Test.** `ChangeLogTest.changesOfMoreThanATenthOutlastAFillingDisk`, expected to fail.
+- **A second attempt, undone.** b45b962c kept all history, refused loads instead, and gave the operator a command to drop it. A store that is replaced nightly then needed nine times its size, and twelve loads of 20 MB no longer fitted a disk of 400 MB, which failed a fault test. Merges and splits store a retained load's rows a second time, and rollback states pin more. Putting merges off did not help. Refusing ordinary loads was the worse bug. A move also still drops history that does not fit on the new disks.

@@ -10,18 +10,16 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
-/**
- * One shard's part of the room that a process gives to retained changes. That is the whole disk
- * unless the operator limits it, since changes cannot be made again. For any thread.
- */
+/** One shard's part of the room that a process gives to retained changes. For any thread. */
 final class ChangeBudget implements AutoCloseable {
 
   /** The operator's limit on their share of the disk. */
   private static final int MOST_PERCENT = Integer.getInteger("hindsight.changesDiskPercent", 100);
 
-  /** Whatever the limit, so that a reader who keeps up can go on. */
+  /** Even on a full disk, so that a reader who keeps up can go on. */
   static final long LEAST_BYTES = 16 << 20;
 
   private static final Pool IN_PROCESS = new Pool();
@@ -35,17 +33,21 @@ final class ChangeBudget implements AutoCloseable {
   }
 
   private final File disk;
-  private final int percent;
+  private final LongSupplier assuredBytes;
   private final Map<ChangeBudget, Long> used;
   private final Map<Object, Integer> holders;
   private Set<Object> held = Set.of();
 
   ChangeBudget(File disk) {
-    this(disk, IN_PROCESS, MOST_PERCENT);
+    this(disk, IN_PROCESS);
   }
 
-  ChangeBudget(File disk, Pool pool, int percent) {
-    this.percent = percent;
+  ChangeBudget(File disk, Pool pool) {
+    this(disk, pool, () -> new SharedDisk(disk.toPath()).assuredBytes(disk.getTotalSpace()));
+  }
+
+  ChangeBudget(File disk, Pool pool, LongSupplier assuredBytes) {
+    this.assuredBytes = assuredBytes;
     this.disk = disk;
     used = pool.used;
     holders = pool.holders;
@@ -93,11 +95,15 @@ final class ChangeBudget implements AutoCloseable {
    * Hears what the shard's changes take, and says what they may. The largest logs give way first.
    */
   long allowance(long bytes) {
-    if (percent >= 100) {
-      return Long.MAX_VALUE;
-    }
     used.put(this, bytes);
-    long left = disk.getTotalSpace() / 100 * percent;
+    long all = used.values().stream().mapToLong(Long::longValue).sum();
+    long diskBytes = disk.getTotalSpace();
+    // They may take as much as they leave free, for loads and merges.
+    long room = (disk.getUsableSpace() - DiskReserve.bytes(diskBytes) + all) / 2;
+    if (room < diskBytes / SharedDisk.DISK_PER_ASSURED) {
+      room = Math.max(room, assuredBytes.getAsLong());
+    }
+    long left = Math.min(diskBytes / 100 * MOST_PERCENT, room);
     long[] others =
         used.entrySet().stream()
             .filter(each -> each.getKey() != this)
@@ -112,10 +118,6 @@ final class ChangeBudget implements AutoCloseable {
       }
     }
     return Math.max(LEAST_BYTES, left / sharing);
-  }
-
-  long spareBytes() {
-    return DiskReserve.spareBytes(disk);
   }
 
   @Override

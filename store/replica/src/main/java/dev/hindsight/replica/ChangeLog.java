@@ -77,9 +77,6 @@ final class ChangeLog implements AutoCloseable {
   /** Its allowance when it last had to give up changes. */
   private long shedAtBytes = Long.MAX_VALUE;
 
-  /** An operator has given up the commits through this version. */
-  private final AtomicLong droppedThrough = new AtomicLong();
-
   private volatile boolean stopped;
 
   /** No version of another history can be asked for, so its changes are deleted. */
@@ -177,11 +174,7 @@ final class ChangeLog implements AutoCloseable {
             () -> {
               synchronized (extracting) {
                 bulk.extract(
-                    version,
-                    before,
-                    graphs,
-                    Math.min(budget.allowance(bytes()), budget.spareBytes() / 2) / shardBytes,
-                    () -> stopped);
+                    version, before, graphs, budget.allowance(bytes()) / shardBytes, () -> stopped);
               }
             })
         .whenComplete((_, _) -> before.close());
@@ -315,14 +308,13 @@ final class ChangeLog implements AutoCloseable {
     // Or peers would hand an expired file back and forth.
     return offered.ageMillis() + 2 * ChangeClock.MOST_LAG_MILLIS < LONGEST.toMillis()
         && !offered.files().isEmpty()
-        && offered.version() > droppedThrough.get()
         && (span == null
             ? offered.version() <= applied && bulk.lacks(offered)
             : lastUncovered(Math.min(applied, span.through())) > span.after());
   }
 
-  /** Whether the operator's limit does. Some slack keeps what is fetched from going at once. */
-  boolean allows(long more) {
+  /** It leaves some slack, so that what is fetched is not deleted at once. */
+  boolean hasRoomFor(long more) {
     long bytes = bytes();
     return more == 0 || bytes + more <= budget.allowance(bytes) / 16 * 15;
   }
@@ -381,20 +373,11 @@ final class ChangeLog implements AutoCloseable {
     }
   }
 
-  /** Deletes the files that hold no commit after a version, and wants no peer's copies of them. */
-  void dropThrough(long version) throws IOException {
-    droppedThrough.accumulateAndGet(version, Math::max);
-    // Sealing may need the room that this makes.
-    trim();
-    sealThrough(version);
-    trim();
-  }
-
-  private synchronized void trim() throws IOException {
+  private void trim() throws IOException {
     long bytes = bytes();
     long allowed = budget.allowance(bytes);
     if (allowed / 2 >= shedAtBytes) {
-      // Other shards leave it more now.
+      // The disk has room again.
       shedAtBytes = Long.MAX_VALUE;
       damaged.set(true);
     }
@@ -404,11 +387,11 @@ final class ChangeLog implements AutoCloseable {
       boolean crowded = bytes > allowed;
       shedAtBytes = crowded ? allowed : shedAtBytes;
       if (part != null && part.through() < version) {
-        if (!crowded && !hasEnded(part.through(), folder.resolve(part.name()))) {
+        if (!crowded && !hasExpired(folder.resolve(part.name()))) {
           return;
         }
         bytes -= budget.partOf(parts.delete(part));
-      } else if (bulk.has(version) && (crowded || hasEnded(version, bulk.pathOf(version)))) {
+      } else if (bulk.has(version) && (crowded || hasExpired(bulk.pathOf(version)))) {
         // Later versions may have the same files. The next round finds that out.
         bytes -= budget.partOf(bulk.delete(version));
         lostFiles.accumulateAndGet(version, Math::max);
@@ -419,8 +402,8 @@ final class ChangeLog implements AutoCloseable {
     }
   }
 
-  private boolean hasEnded(long version, Path path) {
-    return version <= droppedThrough.get() || clock.ageMillis(path) > LONGEST.toMillis();
+  private boolean hasExpired(Path path) {
+    return clock.ageMillis(path) > LONGEST.toMillis();
   }
 
   /** Ends work in the background. It does not block. */

@@ -214,9 +214,6 @@ final class HistoryBackfill {
   private boolean attempt(Source source, Transfer transfer) {
     try {
       return transfer.run();
-    } catch (NoRoom failure) {
-      LOG.warn("shard id {} leaves history on {}: {}", shard, source.node(), failure.getMessage());
-      return false;
     } catch (IOException | HindsightException failure) {
       LOG.debug("shard id {} gets no history from {}: {}", shard, source, failure.getMessage());
       return false;

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Copies from another folder the kept states and retained changes that a replica lacks: the newest
- * first. For one thread at a time; methods block.
+ * first, while there is room. For one thread at a time; methods block.
  */
 record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles peers) {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFetcher.class);
@@ -42,7 +42,6 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
    * Returns false if the source could not give something that it has listed.
    *
    * @throws HindsightException if the source cannot be reached
-   * @throws NoRoom if the disk cannot take the rest
    */
   boolean fetch(Source source, HistoryListing listing, long applied) throws IOException {
     boolean hasStates = fetchStates(source, listing, applied);
@@ -101,7 +100,7 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
     LOG.debug("{} gives only a part of its history: {}", source, failure.getMessage());
   }
 
-  /** Returns false if the operator's limit leaves no room for it. */
+  /** Returns false if there is no room for it. */
   private boolean fetch(Source source, ChangeFiles wanted) throws IOException {
     peers.requireRunning();
     Map<String, Path> local = new HashMap<>();
@@ -109,15 +108,13 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
         .files()
         .keySet()
         .forEach(name -> findHere(source, name).ifPresent(path -> local.put(name, path)));
-    long bytes =
+    if (!log.hasRoomFor(
         wanted.files().entrySet().stream()
             .filter(file -> !local.containsKey(file.getKey()))
             .mapToLong(Map.Entry::getValue)
-            .sum();
-    if (!log.allows(bytes)) {
+            .sum())) {
       return false;
     }
-    NoRoom.check(shardFolder(), bytes);
     Path incoming = log.folder().resolve("incoming");
     try {
       Folders.delete(incoming);

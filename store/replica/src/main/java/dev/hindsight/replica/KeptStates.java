@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -53,6 +54,15 @@ final class KeptStates {
   private static final Duration RATING = Duration.ofSeconds(20);
 
   private static final Duration LONGEST = Duration.ofDays(7);
+
+  /** For a merge, or a load that fails, to give its room back. */
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  /**
+   * By folder, the bytes that only kept states hold. Together they leave at least as much room, for
+   * loads, merges and serving copies.
+   */
+  private static final Map<Path, Long> OWN_BYTES = new ConcurrentHashMap<>();
 
   private static final String MANIFEST = FrozenSegments.MANIFEST;
   private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
@@ -87,6 +97,7 @@ final class KeptStates {
   }
 
   private final Path folder;
+  private final LongSupplier nanos;
   private final RunningAges ages;
 
   /** By its last version, how often a peer has answered that it cannot send a state. */
@@ -94,8 +105,13 @@ final class KeptStates {
 
   private final Object adopting = new Object();
 
-  /** The last version of the newest state that was dropped for its age, or by an operator. */
+  /** The last version of the newest state that was dropped for its age or for room. */
   private long shedThrough = -1;
+
+  /** When the states last fitted on the disk, and last left no severe shortage. */
+  private long fittedNanos;
+
+  private long spareNanos;
 
   KeptStates(Path folder) {
     this(folder, System::nanoTime);
@@ -104,6 +120,9 @@ final class KeptStates {
   KeptStates(Path folder, LongSupplier nanos) {
     ages = new RunningAges(nanos);
     this.folder = folder;
+    this.nanos = nanos;
+    fittedNanos = nanos.getAsLong();
+    spareNanos = fittedNanos;
   }
 
   /** Whether a store's next change, which clears these graphs, is part of a bulk write. */
@@ -242,7 +261,10 @@ final class KeptStates {
     return folder.resolve(state.from + "-" + state.to);
   }
 
-  /** Takes over a peer's state, unless it is here. A damaged one fails as {@code CORRUPT}. */
+  /**
+   * Takes over a peer's state, unless it is here, or this disk has no room for it. A damaged one
+   * fails as {@code CORRUPT}.
+   */
   void adopt(Lent state, BorrowedFiles files) throws IOException {
     Path draft = folder.resolve("incoming");
     Path kept = pathOf(state);
@@ -250,7 +272,12 @@ final class KeptStates {
       if (Files.exists(kept)) {
         return;
       }
-      NoRoom.check(Folders.create(folder), files.missingBytes(state.files.values()));
+      if (files.missingBytes(state.files.values())
+          > Folders.create(folder).toFile().getUsableSpace() / 2) {
+        LOG.warn(
+            "A peer's state at version {} is not kept: the disk has too little room", state.to);
+        return;
+      }
       try {
         Folders.delete(draft);
         Files.createDirectory(draft);
@@ -345,12 +372,19 @@ final class KeptStates {
 
   /** Deletes the states that are past a limit. */
   void maintain() throws IOException {
-    maintain(() -> DiskReserve.spareBytes(folder.toFile()));
+    File disk = folder.toFile();
+    maintain(disk::getUsableSpace, disk.getTotalSpace());
   }
 
-  synchronized void maintain(LongSupplier spareBytes) throws IOException {
+  void maintain(LongSupplier freeBytes, long diskBytes) throws IOException {
+    maintain(
+        freeBytes, diskBytes, () -> new SharedDisk(folder.resolve("..")).assuredBytes(diskBytes));
+  }
+
+  synchronized void maintain(LongSupplier freeBytes, long diskBytes, LongSupplier assuredBytes)
+      throws IOException {
     List<State> all = states();
-    List<State> minor = new ArrayList<>();
+    List<State> states = new ArrayList<>();
     for (State state : all) {
       boolean awaitsRating =
           state.impact == Impact.UNSURE && ages.of(state.path).compareTo(RATING) < 0;
@@ -358,23 +392,22 @@ final class KeptStates {
         delete(state);
       } else if (ages.of(state.path).compareTo(LONGEST) > 0) {
         shed(state);
-      } else if (state.impact == Impact.MINOR) {
-        minor.add(state);
+      } else {
+        states.add(state);
       }
     }
-    // These were never promised, so they alone give way to writes.
-    while (SharedDisk.exclusiveBytes(minor.stream().map(State::path)) > spareBytes.getAsLong()) {
-      delete(minor.removeFirst());
+    OWN_BYTES.remove(folder);
+    long now = nanos.getAsLong();
+    if (states.isEmpty()) {
+      fittedNanos = now;
+      spareNanos = now;
     }
-  }
-
-  /** Deletes the states that end before a version, and wants no peer's copies of them. */
-  synchronized void dropBefore(long version) throws IOException {
-    shedThrough = Math.max(shedThrough, version - 1);
-    for (State state : states()) {
-      if (state.to < version) {
-        delete(state);
-      }
+    states.sort(Comparator.comparing(state -> state.impact != Impact.MINOR));
+    while (!states.isEmpty()
+        && crowd(states, freeBytes.getAsLong(), diskBytes)
+        && (states.getFirst().impact == Impact.MINOR
+            || takeMoreThan(assuredBytes.getAsLong(), states))) {
+      shed(states.removeFirst());
     }
   }
 
@@ -394,8 +427,51 @@ final class KeptStates {
   }
 
   private void delete(State state) throws IOException {
+    OWN_BYTES.remove(folder);
     Folders.delete(state.path);
     ages.forget(state.path);
+  }
+
+  /**
+   * Whether states must give way. Free room alone proves no shortage, since nodes that are not seen
+   * here may hold old versions, which they would give up. Each of those is cut back, within {@link
+   * DiskReserve#YIELDING}, to a quarter of what is free beyond the reserve. So that counts twice.
+   */
+  private boolean crowd(List<State> states, long freeBytes, long diskBytes) {
+    long now = nanos.getAsLong();
+    if (freeBytes >= diskBytes / 2 || !takeMoreThan(freeBytes, states)) {
+      fittedNanos = now;
+      spareNanos = now;
+      return false;
+    }
+    SharedDisk seen = new SharedDisk(folder.resolve(".."));
+    long besideData = diskBytes - seen.lastingBytes();
+    long spare = freeBytes - DiskReserve.bytes(diskBytes);
+    long room = Math.min(besideData, freeBytes + seen.passingBytes() + Math.max(0, spare));
+    if (!takeMoreThan(room, states)) {
+      fittedNanos = now;
+    }
+    if (spare >= 0 && !takeMoreThan(2 * room, states)) {
+      spareNanos = now;
+    }
+    return now - fittedNanos >= PATIENCE.toNanos()
+        || now - spareNanos > DiskReserve.YIELDING.toNanos()
+        || takeMoreThan(2 * besideData, states);
+  }
+
+  /** Whether these hold bytes of their own, and all shards' kept states more than so many. */
+  private boolean takeMoreThan(long bytes, List<State> states) {
+    if (!OWN_BYTES.containsKey(folder)) {
+      OWN_BYTES.put(folder, ownBytes(states));
+      OWN_BYTES.keySet().removeIf(Files::notExists);
+    }
+    return OWN_BYTES.getOrDefault(folder, 0L) > 0
+        && OWN_BYTES.values().stream().mapToLong(Long::longValue).sum() > bytes;
+  }
+
+  private static long ownBytes(List<State> states) {
+    return SharedDisk.exclusiveBytes(states.stream().map(State::path))
+        - states.stream().mapToLong(state -> state.path.resolve(MANIFEST).toFile().length()).sum();
   }
 
   /** The oldest first. */

@@ -300,8 +300,6 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
               shard, through, () -> HistoryListing.of(lentFolder(shard), history).encode());
       case ReplicaRequest.ReadStateFile read ->
           Blocking.call(ASIDE, () -> KeptStates.read(lentFolder(shard).path(), read));
-      case ReplicaRequest.DropHistory drop ->
-          Blocking.run(ASIDE, () -> dropHistory(drop)).thenApply(_ -> NOTHING);
       case ReplicaRequest.HandOver _ ->
           Blocking.call(ASIDE, () -> new Encoder(8).bool(hosting.handOver()).toBytes());
       case ReplicaRequest.ReadChangeFile read ->
@@ -330,22 +328,6 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       }
       default -> handle(lifeOf(shard), request);
     };
-  }
-
-  /** No shard opens while full disks keep the ledger from starting. */
-  private void dropHistory(ReplicaRequest.DropHistory drop) throws IOException {
-    for (int shard : folders.ids()) {
-      Provenance provenance = folders.of(shard).provenance();
-      if (provenance != null && provenance.shard().store().equals(drop.store())) {
-        HostedShard.Life life = findLife(shard);
-        if (life == null) {
-          RetainedHistory.dropInClosed(folders.of(shard).path(), drop.before());
-        } else {
-          // A number that is too high must not reach writes that have yet to come.
-          life.disk().past().dropBefore(Math.min(drop.before(), life.disk().applied()));
-        }
-      }
-    }
   }
 
   /** A fenced store's folders are not opened, so nothing else would. */

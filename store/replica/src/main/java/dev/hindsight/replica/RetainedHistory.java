@@ -3,7 +3,6 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.replica.Lenders.Source;
 import dev.hindsight.storage.ShardChange;
@@ -142,26 +141,6 @@ final class RetainedHistory {
 
   CompletableFuture<Void> sealChanges(long through) {
     return Blocking.run(threads, () -> changes.sealThrough(through));
-  }
-
-  /** Gives up all that leads to a version. It blocks. */
-  void dropBefore(long version) throws IOException {
-    kept.dropBefore(version);
-    changes.dropThrough(version);
-  }
-
-  /** The same in a shard's folder that is not open. */
-  static void dropInClosed(Path folder, long version) throws IOException {
-    new KeptStates(folder.resolve(KeptStates.FOLDER)).dropBefore(version);
-    for (Path log : Folders.list(folder)) {
-      if (log.toFile().getName().startsWith(ChangeLog.PREFIX)) {
-        for (ChangeFiles each : ChangeFiles.list(log)) {
-          if (each.version() <= version) {
-            Folders.delete(log.resolve(each.name()));
-          }
-        }
-      }
-    }
   }
 
   /** Gives a replica that has copied its data a moment to fetch the history too. It never fails. */

@@ -7,11 +7,9 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.Timers;
-import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -105,7 +103,6 @@ final class SegmentShelf {
     if (checked.contains(file)) {
       return;
     }
-    requireRoom(file.length() - upload.offset());
     Path part = Folders.create(folderOf(file.load())).resolve(file.number() + ".upload");
     try (FileChannel channel =
         FileChannel.open(part, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
@@ -113,16 +110,6 @@ final class SegmentShelf {
     }
     if (upload.offset() + upload.chunk().length >= file.length()) {
       shelve(file, part);
-    }
-  }
-
-  /** A load leaves logs and flushes half of the reserve, so that small writes go on. */
-  private void requireRoom(long bytes) {
-    File disk = folder.toFile();
-    if (disk.getUsableSpace() - bytes < DiskReserve.bytes(disk.getTotalSpace()) / 2) {
-      throw HindsightException.notApplied(
-          "a replica's disk is nearly full; add room, or delete old changes and rollback states with 'hindsight cluster drop-history'",
-          null);
     }
   }
 

@@ -17,11 +17,29 @@ import java.util.stream.Stream;
  * folders are beside this one's. What it cannot read is left out. Methods block.
  */
 final class SharedDisk {
+  static final int DISK_PER_ASSURED = 10;
+
   /** A node's folder of shards. */
   private final Path own;
 
   SharedDisk(Path shardFolder) {
     own = parent(shardFolder.toAbsolutePath().normalize());
+  }
+
+  /**
+   * What this node's changes may take however full the disk is, and its kept states again. Neither
+   * can be made anew, so writes give way first.
+   */
+  long assuredBytes(long diskBytes) {
+    long nodes =
+        Stream.concat(
+                Stream.of(own),
+                shards()
+                    .filter(shard -> shard.toFile().getName().startsWith("shard-"))
+                    .map(SharedDisk::parent))
+            .distinct()
+            .count();
+    return diskBytes / DISK_PER_ASSURED / nodes;
   }
 
   private static Path parent(Path path) {
@@ -42,6 +60,25 @@ final class SharedDisk {
                     Stream.concat(
                         DataFolders.storesIn(shard).map(ShardStore::oldVersionsIn),
                         SegmentShelf.finishedIn(shard))));
+  }
+
+  /** The room that will not: of the shards' data and kept states. */
+  long lastingBytes() {
+    Map<Object, Long> sizes = new HashMap<>();
+    Stream<Path> folders =
+        shards()
+            .flatMap(
+                shard ->
+                    Stream.concat(
+                        DataFolders.storesIn(shard), children(shard.resolve(KeptStates.FOLDER))));
+    for (Path file : folders.flatMap(SharedDisk::children).filter(Files::isRegularFile).toList()) {
+      try {
+        sizes.put(Files.getAttribute(file, "fileKey"), Files.size(file));
+      } catch (IOException _) {
+        // Its owner has just deleted it.
+      }
+    }
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
   }
 
   private Stream<Path> shards() {

@@ -220,7 +220,7 @@ class HistoryHandoverTest {
     cluster.stop("a");
     for (Path kept : folders) {
       KeptStates states = new KeptStates(kept);
-      states.maintain(() -> 1L << 40);
+      states.maintain(() -> 1L << 40, 1L << 40);
       assertTrue(states.marks().containsKey(bulk), states.describe());
     }
   }
@@ -238,7 +238,7 @@ class HistoryHandoverTest {
     assertTrue(Files.exists(kept.resolve((commit - 1) + "-" + (commit - 1))));
     awaitRatings(kept);
     cluster.stop("a");
-    new KeptStates(kept).maintain(() -> 1L << 40);
+    new KeptStates(kept).maintain(() -> 1L << 40, 1L << 40);
     boolean isKept = Files.exists(stateOn("a"));
     cluster.start("a");
     return isKept;

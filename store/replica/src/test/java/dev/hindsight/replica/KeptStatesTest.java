@@ -1,7 +1,6 @@
 package dev.hindsight.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.core.ErrorCode;
@@ -25,12 +24,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeptStatesTest {
+  private static final long MIB = 1 << 20;
   private static final long GIB = 1 << 30;
-
-  private static final KeptStates.Lent LENT =
-      new KeptStates.Lent(3, 3, Duration.ZERO, Map.of("manifest", 0));
 
   private static byte[] manifest;
 
@@ -44,25 +43,63 @@ class KeptStatesTest {
   }
 
   @Test
-  void aFullDiskEndsOnlyTheStatesBeforeWritesThatChangedLittle(@TempDir Path folder)
+  void onAFullDiskAllShardsTogetherLeaveAsMuchFreeAsTheyHoldOfTheirOwn(@TempDir Path node)
       throws IOException {
-    for (String state : List.of("1-1", "2-2", "3-5")) {
-      segment(folder.resolve(state), "old", 30 * GIB);
-    }
-    Files.createFile(folder.resolve("2-2").resolve(Impact.MINOR.mark()));
-    AtomicLong nanos = new AtomicLong();
-    KeptStates kept = new KeptStates(folder, nanos::get);
-    kept.maintain(() -> 30 * GIB);
-    assertEquals("1, 2, 3 to 5", kept.describe());
-    for (int hour = 0; hour < 3; hour++) {
-      nanos.addAndGet(Duration.ofHours(1).toNanos());
-      kept.maintain(() -> 0);
-    }
-    assertEquals("1, 3 to 5", kept.describe());
+    Path live = segment(node.resolve("data"), "live", 40 * MIB);
+    Files.createLink(Files.createDirectories(node.resolve("a/7-7")).resolve("live"), live);
+    segment(node.resolve("b/1-1"), "old", 6 * MIB);
+    segment(node.resolve("c/2-2"), "older", 5 * MIB);
+    Path shared = segment(node.resolve("c/3-3"), "old", 3 * MIB);
+    Files.createLink(Files.createDirectories(node.resolve("c/4-4")).resolve("old"), shared);
 
-    kept.dropBefore(5);
-    assertEquals("3 to 5", kept.describe());
-    assertFalse(kept.wants(new KeptStates.Lent(1, 1, Duration.ZERO, Map.of())));
+    assertEquals("1", keptAt(node.resolve("b"), 15));
+    assertEquals("2, 3, 4", keptAt(node.resolve("c"), 15));
+    assertEquals("7", keptAt(node.resolve("a"), 10));
+    assertEquals("3, 4", keptAt(node.resolve("c"), 10));
+    assertEquals("7", keptAt(node.resolve("a"), 0));
+    assertEquals("none", keptAt(node.resolve("c"), 2));
+  }
+
+  /** Whoever has taken the room may be a node in an unrelated folder, with old versions. */
+  @ParameterizedTest
+  @CsvSource({
+    "17, 3600, 1",
+    "12, 170, 1",
+    "12, 190, none",
+    "4, 8, 1",
+    "4, 12, none",
+    "2, 8, 1",
+    "2, 12, none"
+  })
+  void roomThatOthersTakeEndsAStateOnlyOnceAllMustHaveYielded(
+      long freeGib, int seconds, String left, @TempDir Path nodes) throws IOException {
+    Path folder = nodes.resolve("one/replica/shard-0/kept");
+    segment(folder.resolve("1-1"), "old", 30 * GIB);
+    assertEquals(left, keptAfter(seconds, folder, freeGib * GIB));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "one/replica/shard-0/data-0, 50, 60, 1",
+    "one/replica/shard-0/data-0, 50, 240, none",
+    "one/replica/shard-0/data-0, 60, 2, none",
+    "other/replica/shard-1/data-0, 60, 2, none",
+    "one/replica/shard-0/data-0/past, 60, 240, 1",
+    "other/replica/shard-3/data-2/past, 60, 240, 1",
+    "one/replica/shard-1/loads/finished, 60, 240, 1",
+    "other/replica/shard-1/loads/finished, 60, 240, 1",
+    "one/replica/shard-1/loads/running, 60, 240, none",
+    "one/replica/shard-1/loads/running, 65, 12, none"
+  })
+  void aStateGivesWayToTheShardsDataAndToNothingThatPasses(
+      String taker, long gib, int seconds, String left, @TempDir Path nodes) throws IOException {
+    Path folder = nodes.resolve("one/replica/shard-0/kept");
+    segment(folder.resolve("1-1"), "old", 30 * GIB);
+    segment(nodes.resolve(taker), "0", gib * GIB);
+    if (taker.endsWith("finished")) {
+      Files.createFile(nodes.resolve(taker).resolve("applied"));
+    }
+    assertEquals(left, keptAfter(seconds, folder, (70 - gib) * GIB));
   }
 
   @Test
@@ -72,12 +109,28 @@ class KeptStatesTest {
     for (String left : List.of("1", "none")) {
       AtomicLong nanos = new AtomicLong();
       KeptStates kept = new KeptStates(folder, nanos::get);
-      kept.maintain(() -> 90 * GIB);
+      kept.maintain(() -> 90 * GIB, 100 * GIB);
       nanos.set(Duration.ofDays(4).toNanos());
-      kept.maintain(() -> 90 * GIB);
+      kept.maintain(() -> 90 * GIB, 100 * GIB);
       assertEquals(left, kept.describe());
     }
     assertEquals(List.of(), Folders.list(folder));
+  }
+
+  @Test
+  void aStateOutlastsANearlyFullDisk(@TempDir Path folder) throws IOException {
+    segment(folder.resolve("1-1"), "old", 1);
+    assertEquals("1", keptAt(folder, 4));
+  }
+
+  @Test
+  void statesThatTakeATenthOfTheDiskOutlastItsBeingFull(@TempDir Path nodes) throws IOException {
+    Path folder = nodes.resolve("one/replica/shard-0/kept");
+    segment(folder.resolve("1-1"), "older", 9 * GIB);
+    segment(folder.resolve("2-2"), "old", 9 * GIB);
+    assertEquals("2", keptAfter(600, folder, 0));
+    Files.createDirectories(nodes.resolve("other/replica/shard-1"));
+    assertEquals("none", keptAfter(600, folder, 0), "two nodes share that tenth");
   }
 
   @BeforeAll
@@ -109,16 +162,6 @@ class KeptStatesTest {
 
   /** Takes the state of an empty shard from a peer that answers so. */
   private static void adopt(KeptStates kept, CompletableFuture<byte[]> answer) throws IOException {
-    kept.adoptWithData(LENT, filesOf(manifest.length, answer));
-  }
-
-  @Test
-  void aStateThatDoesNotFitDoesNotCountAsTakenOver(@TempDir Path folder) {
-    BorrowedFiles huge = filesOf(1L << 60, CompletableFuture.completedFuture(manifest));
-    assertThrows(IOException.class, () -> new KeptStates(folder).adopt(LENT, huge));
-  }
-
-  private static BorrowedFiles filesOf(long bytes, CompletableFuture<byte[]> answer) {
     Network lender =
         new Network() {
           @Override
@@ -133,8 +176,11 @@ class KeptStatesTest {
           }
         };
     Loans.Offer loan =
-        new Loans.Offer(1, 9, true, new byte[0], List.of(new Loans.Item("manifest", bytes)));
-    return new BorrowedFiles(new PeerFiles(lender), "lender", 0, loan);
+        new Loans.Offer(
+            1, 9, true, new byte[0], List.of(new Loans.Item("manifest", manifest.length)));
+    kept.adoptWithData(
+        new KeptStates.Lent(3, 3, Duration.ZERO, Map.of("manifest", 0)),
+        new BorrowedFiles(new PeerFiles(lender), "lender", 0, loan));
   }
 
   private static CompletableFuture<byte[]> failing(ErrorCode code) {
@@ -166,5 +212,29 @@ class KeptStatesTest {
     adopt(kept, failing(ErrorCode.NOT_READY));
 
     assertEquals("none", kept.describe());
+  }
+
+  /** As for states that are past what they are assured of. */
+  private static String keptAt(Path folder, long freeMib) throws IOException {
+    return keptAfter(20, folder, freeMib * MIB, false);
+  }
+
+  private static String keptAfter(int seconds, Path folder, long freeBytes) throws IOException {
+    return keptAfter(seconds, folder, freeBytes, true);
+  }
+
+  private static String keptAfter(int seconds, Path folder, long freeBytes, boolean assured)
+      throws IOException {
+    AtomicLong nanos = new AtomicLong();
+    KeptStates kept = new KeptStates(folder, nanos::get);
+    for (int second = 0; second < seconds; second += 2) {
+      nanos.addAndGet(Duration.ofSeconds(2).toNanos());
+      if (assured) {
+        kept.maintain(() -> freeBytes, 100 * GIB);
+      } else {
+        kept.maintain(() -> freeBytes, 100 * GIB, () -> 0);
+      }
+    }
+    return kept.describe();
   }
 }

@@ -73,19 +73,16 @@ final class Changer implements AutoCloseable {
 
   /** A store's shards: the one with this number, or all of them. */
   List<Shard> shards(String name, @Nullable Integer number) throws IOException {
-    List<Shard> shards = shardsOf(name, operator.layout());
-    Usage.require(
-        number == null || (number >= 0 && number < shards.size()),
-        name + " has shards 0 to " + (shards.size() - 1));
-    return number == null ? shards : List.of(shards.get(number));
-  }
-
-  static List<Shard> shardsOf(String name, Layout layout) {
+    Layout layout = operator.layout();
     Store store = layout.store(name);
     if (store == null) {
       throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
     }
-    return layout.shardsOf(store.id());
+    List<Shard> shards = layout.shardsOf(store.id());
+    Usage.require(
+        number == null || (number >= 0 && number < shards.size()),
+        name + " has shards 0 to " + (shards.size() - 1));
+    return number == null ? shards : List.of(shards.get(number));
   }
 
   Catalog catalog() {
@@ -282,7 +279,7 @@ final class Changer implements AutoCloseable {
   void awaitHistory(String node) {
     await(
         node
-            + " to hand over its retained changes and rollback states; if it is down, start or replace it, and if its successors lack the room, make some or use 'cluster drop-history'",
+            + " to hand over its retained changes and rollback states; if it is down, start or replace it",
         CATCH_UP_LIMIT,
         () -> new Successors(operator.network(), catalog()).canSpare(node));
   }

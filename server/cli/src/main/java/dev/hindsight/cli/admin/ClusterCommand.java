@@ -21,7 +21,6 @@ import picocli.CommandLine.Parameters;
       StoreCommands.Split.class,
       StoreCommands.AddMirror.class,
       StoreCommands.DropMirror.class,
-      DropHistoryCommand.class,
       NodeCommands.AddNode.class,
       NodeCommands.AddGateway.class,
       NodeCommands.Replace.class,

@@ -140,12 +140,6 @@ public sealed interface ReplicaRequest {
   /** Asks what is known of the writes before which a replica keeps states. From level 2. */
   record ListMarks(long history) implements ReplicaRequest {}
 
-  /**
-   * Has a node delete a store's changes through a version, and its kept states before that. The
-   * shard's id is ignored. From level 2.
-   */
-  record DropHistory(String store, long before) implements ReplicaRequest {}
-
   /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
@@ -206,7 +200,6 @@ public sealed interface ReplicaRequest {
           out.number(65).string(state).string(file).number(offset);
       case OfferHistory(long history, String node, int source, long epoch) ->
           out.number(66).number(history).string(node).number(source).number(epoch);
-      case DropHistory(String store, long before) -> out.number(75).string(store).number(before);
       case HandOver _ -> out.number(67);
       case ListMarks(long history) -> out.number(68).number(history);
       case ReadKept(long history, long reading, long page, long version, long lastCommit) ->
@@ -250,7 +243,6 @@ public sealed interface ReplicaRequest {
       case 66 -> new OfferHistory(in.number(), in.string(), in.natural(), in.number());
       case 67 -> new HandOver();
       case 68 -> new ListMarks(in.number());
-      case 75 -> new DropHistory(in.string(), in.number());
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }
