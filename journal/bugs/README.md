@@ -4,35 +4,31 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Open
 
-- [A forced start does not ask an added gateway what it has seen](added-gateway-is-not-asked-for-its-mark.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [A ledger and keepers that are put back to before a drain start without later writes](cluster-put-back-to-before-a-drain.md)
-- [A load that claimed its prefix ahead of a rival keeps it if it fails](contested-load-keeps-its-prefix.md)
 - [Damage that leaves a valid file is not noticed](damage-that-leaves-a-valid-file.md)
 - [A keyed repeat applies twice once its key has been forgotten](expired-key-applies-twice.md)
 - [Fault runs that miss their limits on full cores](fault-seeds-not-yet-traced.md)
 - [A forced start trusts a keeper on an old copy of its disk](forced-start-trusts-an-old-disk.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
-- [After a kill, HAProxy closed two connections with no 502](haproxy-closes-without-502.md)
 - [Changes or rollback states of over a tenth of a filling disk end before their time](large-history-gives-way-to-writes.md)
-- [A limited token can tell that a hidden store was dropped](large-writes-to-hidden-stores-show.md)
-- [A `--no-copy` store's data lies on a gateway's disk during a request](no-copy-data-in-gateway-scratch.md)
-- [Misses under overload that have no test of their own](overload-not-yet-traced.md)
-- [A client whose queries were refused had its writes refused too](own-queries-get-writes-refused.md)
-- [A lapsed lease stops queries for as long as most stores are stopped](paused-members-end-queries-beside-stopped-stores.md)
+- [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
 - [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
-- [The replay of a `CLEAR NAMED` adds a bad load's quads again](replayed-clear-named-adds-bad-quads.md)
-- [A retired primary answers from old data for a minute](retired-primary-answers-from-old-data.md)
+- [A retired primary of release 0.4.0 goes on answering with old data](retired-old-release-answers-for-good.md)
 - [A majority of members that is started anew leaves the old majority answering](second-ledger-leaves-the-first-answering.md)
-- [A slow ledger turns the refusal of a used key into an unknown outcome](slow-ledger-makes-a-refusal-unknown.md)
-- [A cold or starved cluster refuses some requests late](starved-cluster-refuses-late.md)
+- [A cold or starved cluster refused some requests late](starved-cluster-refuses-late.md)
+- [Searches are slow or refused for two minutes after a restart](text-indexes-are-not-saved.md)
 - [Two histories each answer without the other's writes until they meet](two-histories-answer-until-they-meet.md)
-- [A node that was added and never started holds up a restart](unstarted-node-blocks-a-restart.md)
+- [Undoing two bad writes, the older first, leaves the store empty](two-undone-replacements-leave-nothing.md)
+- [An undelete brings back a load that was undone](undelete-revives-an-undone-load.md)
+- [Work that nobody could foresee is refused late](unforeseen-work-is-refused-late.md)
+- [A waived store does not bring back what it alone kept of other stores](waived-store-alone-kept-anothers-change.md)
+- [A load of over 100,000 new graphs holds up queries for a moment](wide-load-holds-up-queries.md)
 
 ## Not reproduced
 
-- [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
+- [Seven queries failed while a full copy was rebuilt](queries-fail-while-a-copy-is-rebuilt.md)
 
 ## Fixed
 
@@ -42,6 +38,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Commands side by side gave two nodes one name](add-node-twice-at-once.md)
 - [`add-replica` waited for a replica that had been dropped](add-replica-waits-for-a-dropped-replica.md)
 - [No cold start heeded the note of a store being added](add-store-note-is-never-heeded.md)
+- [A forced start did not ask an added gateway what it had seen](added-gateway-is-not-asked-for-its-mark.md)
 - [An old ledger serves without a store that was added while the others were down](added-store-missing-from-answers.md)
 - [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
 - [In a locale with its own digits, replicas overlooked their logs](arabic-locale-hides-replica-logs.md)
@@ -113,9 +110,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Undo showed another user's text](console-undo-shows-another-users-text.md)
 - [A CONSTRUCT answer over 16 MiB repeated triples](construct-repeats-triples.md)
 - [`CONSTRUCT WHERE` with a search was empty from its second asking](construct-where-search-is-empty-once-cached.md)
+- [A load that claimed its prefix ahead of a rival kept it if it failed](contested-load-keeps-its-prefix.md)
 - [A copy refused a large `BIND`, grouping or `DISTINCT` that the stores answer](copy-keeps-computed-terms.md)
 - [A nearly full copy passed its limit by over a tenth](copy-passes-its-slack.md)
 - [A copy refused a sort that the stores answer](copy-refuses-sort-that-stores-answer.md)
+- [A gateway that stopped just after its first build built the copy again](copy-without-an-origin-is-not-saved.md)
 - [A crash just after a split deleted the store's changes](crash-after-split-drops-change-history.md)
 - [`CREATE GRAPH` ignored `store=` for a name used before](create-graph-ignores-store.md)
 - [Two `CREATE GRAPH`s of one name both succeeded](create-graph-race.md)
@@ -192,12 +191,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A fifth member mixed its log with one that four had begun without it](fifth-member-mixes-its-log.md)
 - [Queries that wait for a view's fill time out](fill-waiters-time-out.md)
 - [Queries that waited for a view's fill became too old to refuse](fill-waiters-too-old-to-refuse.md)
+- [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
 - [A folder applied v1.2.1 before v1.2, and dated patches went by their day](folder-applies-a-follow-up-patch-first.md)
 - [A folder's load gave one cause for all failed stores](folder-load-hides-unknown-outcome.md)
 - [A folder's zip files were skipped](folder-load-skips-zip-files.md)
 - [A folder's zip was skipped for another file of the same name](folder-skips-zip-with-a-namesake.md)
 - [A folder with a zip loaded twice, or not at all](folder-with-a-zip-loads-twice-or-not-at-all.md)
 - [A forced start ignored a replica that was ahead of its log](forced-start-ignores-a-replica-that-is-ahead.md)
+- [A forced start ignored the gateway that it was told to go without](forced-start-ignores-the-named-gateway.md)
 - [A forced start overlooked replicas that were ahead in shards which it did not know](forced-start-overlooks-split-replicas.md)
 - [A forced start counted an empty keeper as a witness](forced-start-trusts-an-empty-node.md)
 - [Other engines' text searches and hints gave an empty answer](foreign-predicates-answer-empty.md)
@@ -217,6 +218,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A gateway from an older folder copied a `--no-copy` store](gateway-from-older-folder-copies-no-copy-store.md)
 - [A gateway kept running a plan that suited only another's queries](gateway-keeps-anothers-plan.md)
 - [A gateway does not note the revocation of a token that was just made](gateway-misses-a-quick-revocation.md)
+- [Going back to 0.4.0 deleted changes that were minutes old](going-back-deletes-fresh-changes.md)
 - [A ledger lost just after an emptying could leave one graph name in two stores](graph-in-two-stores-after-emptying.md)
 - [An update that read graphs' names missed one made meanwhile](graph-names-phantom.md)
 - [A query could see a new graph before its commit was safe](graph-names-read-before-confirmed.md)
@@ -226,11 +228,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A slow plan stayed for queries with long constants](guard-ignores-long-constants.md)
 - [A root token that was set by hand survived its revocation](hand-set-root-survives-a-wipe.md)
 - [A provider that hung stopped every sign-in](hanging-provider-stops-sign-ins.md)
+- [After a kill, HAProxy closed connections with no 502](haproxy-closes-without-502.md)
 - [Behind HAProxy 2.6 a broken answer looked whole over HTTP/2](haproxy-http2-cut-answer-looks-whole.md)
 - [A burst of heavy queries gets light ones refused](heavy-burst-refuses-light-queries.md)
 - [A burst of heavy queries beside light ones was let in, and timed out](heavy-burst-times-out.md)
 - [The heavy lane let in queries that had to time out](heavy-lane-admits-what-must-time-out.md)
 - [The heavy lane let in queries that could only time out](heavy-lane-misjudges-its-wait.md)
+- [A rollback waited past its timeout while loads were held](held-rollback-ignores-its-timeout.md)
 - [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
 - [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
 - [Changes and rollback states ended early, even when they were small or the disk had room](history-ends-while-the-disk-has-room.md)
@@ -260,6 +264,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [With tokens, the keys that a rebuild kept could never be used](keys-end-with-tokens.md)
 - [A repeated write applied twice after a rebuild or a restore](keys-forgotten-in-rebuild-or-restore.md)
 - [N-Triples took any character into a label, and Turtle refused `<a[1]>`](labels-and-references-misread.md)
+- [A lagging member made a restart wait for every gateway](lagging-member-makes-a-restart-wait.md)
 - [Writes to a lagging shard commit, and get an unknown outcome](lagging-shard-gives-unknown-outcomes.md)
 - [A string compared without case if a subquery might bind its variable to a tag](lang-from-subquery-ignores-case.md)
 - [A language tag compared with case if its variable had a second source](lang-in-union-heeds-case.md)
@@ -270,12 +275,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A large PUT to an existing graph gives its store 4 s, not 60](large-put-gives-up-early.md)
 - [A large request that finds no memory for ten seconds is refused late](large-request-refused-late.md)
 - [A shard that filled 44% of its disk could not be split](large-shard-cannot-be-split.md)
+- [A limited token could tell that a hidden store was dropped](large-writes-to-hidden-stores-show.md)
 - [An update that lost 30 times got 503](lasting-conflict-gets-503.md)
 - [A replica that was ahead of the ledger joined once the versions passed its own](late-replica-joins-with-other-writes.md)
+- [A late replica's lost writes were not saved once its shard had split or moved](late-replica-of-a-split-shard.md)
 - [A late record of a load kept a replica's log from being trimmed](late-staged-record-keeps-the-log.md)
 - [A change of the layout during a waiver made the next rebuild drop acknowledged writes](layout-change-in-waiver-loses-writes.md)
 - [With no leader a write took six seconds to fail](leaderless-writes-wait.md)
 - [After an election on a full disk, the ledger never had a leader again](ledger-never-elects-after-a-full-disk.md)
+- [A folder that a forced start had left behind held up the next restart](left-behind-mirror-blocks-a-restart.md)
 - [A write that only a left-out replica had applied ended up torn, doubled or out of order](left-out-replica-misleads-a-rebuild.md)
 - [A stray that the repair left was in two stores](leftover-stray-answers-differ.md)
 - [A client's `--max-cores` held back others, and missed its background fills](limit-holds-back-others.md)
@@ -293,6 +301,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Forty small loads end a running query's snapshot](loads-end-running-snapshots.md)
 - [Loads waited for minutes on a filling disk](loads-wait-minutes-for-a-split.md)
 - [An Error in Ratis' log worker stopped a member for good](log-worker-error-stops-member.md)
+- [A lone query on an idle gateway got 429](lone-query-gets-429.md)
 - [Text that had moved to disk still filled a replica's heap](long-binds-in-a-subquery-kill-replicas.md)
 - [Reading, loading or transforming long literals killed replicas and gateways](long-literals-in-answers-and-loads-kill-nodes.md)
 - [Two dozen long literals killed every replica, and again at every start](long-literals-kill-replicas-at-every-start.md)
@@ -304,7 +313,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After longer queries, a slowed burst of shorter ones is refused though it would end in time](longer-history-refuses-shorter-burst.md)
 - [A few longer names among numbered ones made a rebuilt copy an eighth larger](longer-names-inflate-a-copy.md)
 - [A lost default store that was once split could not be used again](lost-default-store-stuck-after-split.md)
+- [A lost ledger did not say that its keepers had moved](lost-ledger-hides-that-keepers-moved.md)
 - [An empty ledger served, and intact replicas deleted their data](lost-ledger-serves-empty-after-drain.md)
+- [A lost store got another store's writes refused](lost-store-gets-anothers-writes-refused.md)
 - [Writes to a store that had just gone got 429](lost-store-gives-429.md)
 - [An archive from macOS was loaded beside its unpacked files](mac-zip-beside-its-files-loads-twice.md)
 - [After `add-node`, no Kubernetes manifests could be made](manifests-refuse-an-added-node.md)
@@ -324,11 +335,13 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Behind nginx an applied DELETE was answered as not applied](nginx-repeat-says-not-applied.md)
 - [Behind nginx a DELETE or a PUT applied twice](nginx-resends-delete-and-put.md)
 - [No copy was built while no planner had run](no-copies-without-planners.md)
+- [A `--no-copy` store's data lay on a gateway's disk during a request](no-copy-data-in-gateway-scratch.md)
 - [A restore or a standby copied a `--no-copy` store](no-copy-does-not-travel.md)
 - [A `--no-copy` store filled the list of graphs for good](no-copy-graphs-fill-the-list-for-good.md)
 - [A standby was emptied for good when a name left a `--no-copy` store](no-copy-name-empties-the-standby-for-good.md)
 - [A sound backup of a `--no-copy` store did not restore](no-copy-name-makes-a-backup-unrestorable.md)
 - [A `--no-copy` store's graph names and predicates lay on other stores' disks](no-copy-names-lie-on-other-disks.md)
+- [A `--no-copy` store's deleted predicates filled the catalog for good](no-copy-predicates-fill-the-catalog.md)
 - [Gateways cached a `--no-copy` store's data](no-copy-store-in-cache.md)
 - [Automatic sharding moved a `--no-copy` store to another store's node](no-copy-store-is-moved-to-other-nodes.md)
 - [No leader was elected while all members' disks were slow](no-election-on-slow-disks.md)
@@ -343,6 +356,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a promotion, the old primary went on taking writes](old-primary-goes-on-writing.md)
 - [A query too old to refuse waited for memory in a heavy place](old-query-waits-for-memory.md)
 - [Answers by the old rules of search outlived an upgrade](old-search-answers-outlive-the-upgrade.md)
+- [A standby of 0.4.0 put an upgraded primary's `--no-copy` graphs in its default store](old-standby-exposes-no-copy-graphs.md)
 - [Tokens of the first release shared the root token's idempotency keys](old-tokens-share-keys.md)
 - [Old versions push out the states for a rollback](old-versions-push-out-kept-states.md)
 - [One full disk kept the cluster from restarting](one-full-disk-blocks-the-restart.md)
@@ -363,26 +377,35 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A test of a replica's refusals failed when its gateways waited behind that replica](overloaded-store-test-shares-a-loop.md)
 - [`ledger-override` failed though the members had resumed](override-fails-though-it-worked.md)
 - [An override, then a rebuild, kept half of a transfer](override-then-rebuild-tears-write.md)
+- [A client whose queries were refused had its writes refused too](own-queries-get-writes-refused.md)
 - [A few xz or zstd files at once exhausted a gateway's memory](packed-files-exhaust-gateway.md)
 - [A compressed file that was padded with zeros was called damaged](padded-gzip-called-damaged.md)
 - [A page could not read the era](pages-cannot-read-the-era.md)
 - [A parameter beside an aggregate was refused](parameter-beside-an-aggregate-is-refused.md)
 - [A parameter made `MINUS` remove every row](parameter-makes-minus-remove-every-row.md)
+- [A clock that was once wrong spoiled a backup's times for long after](past-clock-error-spoils-restore-to-time.md)
 - [A read of an earlier version showed a hidden store's triples](past-version-shows-hidden-stores.md)
+- [Patches with years in their names applied out of order](patch-dates-misread.md)
 - [A patch dropped a row that named another store's graph](patch-drops-a-row-for-another-store.md)
 - [A patch that released a prefix was refused for an unrelated graph](patch-that-releases-a-prefix-stops-a-copy.md)
 - [Overlapping first writes to one path, in two spellings, made two graphs](path-spellings-race.md)
+- [A lapsed lease stopped queries for as long as most stores were stopped](paused-members-end-queries-beside-stopped-stores.md)
+- [A paused store gave 504 or 429](paused-store-gives-504.md)
 - [A paused voter delayed every later load by two seconds](paused-voter-delays-loads.md)
+- [A pending revocation spared the root token's running requests](pending-revocation-spares-roots-requests.md)
 - [A repeated pin or claim applied twice](pins-and-claims-ignore-key.md)
 - [`POST /data?format=nq` invented a graph](post-of-quads-invents-graph.md)
 - [A power cut after a bulk write spoiled its rollback state](power-cut-spoils-rollback-state.md)
 - [`promote` advised doing without writes when the standby only lacked a store](promote-advises-losing-writes.md)
+- [Behind a balancer, `promote` took a paused primary for lost](promote-behind-haproxy-leaves-two-primaries.md)
 - [A promotion left out intact writes, and exited with 0](promote-drops-intact-writes.md)
+- [`promote` took a primary for lost after one failed request](promote-gives-up-on-a-live-primary.md)
 - [After a promotion or a restore, a path named another graph](promoted-standby-has-other-graph-paths.md)
 - [Behind a balancer, a DELETE whose body had no length dropped the whole graph](proxied-delete-drops-whole-graph.md)
 - [The command line did not say that a write behind a proxy was in doubt](proxy-failure-not-explained.md)
 - [Other engines' pseudo-graphs matched nothing](pseudo-graphs-answer-empty.md)
 - [Loads of quads for a silent store hold up uploads to the first store](quad-loads-wait-in-first-stores-lane.md)
+- [Plain queries failed with `VERSION_GONE` on full disks](query-fails-when-its-snapshot-is-gone.md)
 - [A quick query with few cache hits was slower than its baseline](quick-results-recorded-in-vain.md)
 - [A quiet gateway refused one of two quick updates](quiet-gateway-refuses-second-update.md)
 - [A filter with RAND() ran after the join around its group](random-filter-after-the-join.md)
@@ -431,6 +454,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A few functions differed from XPath](regex-and-number-oddities.md)
 - [`(?x:a)#` began a comment under the flag `x`](regex-comments-outlive-their-group.md)
 - [Slow REGEX queries never counted as heavy](regex-queries-bypass-heavy-lane.md)
+- [A release that was unpacked over the last ran a mix of their jars](release-unpacked-over-the-old-one-mixes-jars.md)
 - [A new graph went to the store that had just given up its prefix](released-prefix-misplaces-graph.md)
 - [A released prefix still refused writes](released-prefix-refuses-writes.md)
 - [Nodes of 0.2.0 would have joined this release](releases-mix-in-one-cluster.md)
@@ -449,6 +473,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Replacing a store that has a prefix dropped the copy of another that was down](replace-drops-dead-stores-copy.md)
 - [`replace` forgot the zone and the ports](replace-forgets-zone.md)
 - [Replacing a store left its graphs without a home](replace-loses-graph-homes.md)
+- [The replay of a `CLEAR NAMED` added a bad load's quads again](replayed-clear-named-adds-bad-quads.md)
 - [The repeat of a write that the undo runbook had replayed was refused](replayed-write-is-refused-when-repeated.md)
 - [A replica applied a lost commit in the place of a new one](replica-applies-a-lost-link.md)
 - [A large `BIND` on a scan filled a replica](replica-keeps-computed-terms.md)
@@ -461,12 +486,14 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`restore --store` deleted a graph that the repair had moved](restore-drops-repaired-graph.md)
 - [A restore that was cut off after its data could not be finished](restore-fails-with-data-but-no-keys.md)
 - [After a restore of one store, a keyed revocation applied twice](restore-forgets-keys-of-revocations.md)
+- [A restore gave up at a 429 after its upload](restore-gives-up-when-overloaded.md)
 - [A restore into an emptied cluster put graphs in the wrong store](restore-into-emptied-cluster-moves-graphs.md)
 - [A blank graph with a very long label made a backup impossible to restore](restore-of-long-blank-graph.md)
 - [A restore that lost its answer could not be run again](restore-run-again-says-not-empty.md)
 - [Restoring store by store failed, since the first claimed the second's graph](restore-store-by-store-refused.md)
 - [A restore to a time lacked that second's earlier writes](restore-to-time-omits-acknowledged-writes.md)
 - [Small queries with many FROM graphs filled the heap through the result cache](result-cache-keys-kill-gateway.md)
+- [A retired primary answered from old data](retired-primary-answers-from-old-data.md)
 - [A revocation that was repeated until it gave 404 came undone](revocation-404-not-witnessed.md)
 - [A revocation missed the tokens of a maker that had ended with keep-made](revocation-misses-tokens-of-an-ended-maker.md)
 - [Revoking root left other gateways' root tokens](revoke-root-misses-other-gateways.md)
@@ -477,6 +504,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [After a rebuild, a rollback did not claim its graphs' prefix again](rollback-after-rebuild-gives-up-prefix.md)
 - [After a rebuild, a rollback emptied a store that had been added again](rollback-empties-readded-store.md)
 - [A rollback gave up a prefix that was in use](rollback-gives-up-used-prefix.md)
+- [A rollback silently renamed a graph whose name another store had taken](rollback-renames-a-taken-graph.md)
 - [A revoked root token worked on a gateway with an empty folder](root-of-wiped-gateway-survives.md)
 - [Revoking root with every store down revoked nothing](root-revoked-with-stores-down.md)
 - [A route needed no right unless its handler asked for one](route-without-a-right.md)
@@ -517,6 +545,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Whether `SERVICE` got its keys depended on a hash](service-keys-sent-by-chance.md)
 - [`SERVICE` sent another pattern](service-list-patterns.md)
 - [`SERVICE` gave rows that an endpoint which matches by value does not have](service-lookup-invents-rows.md)
+- [A SERVICE join on a computed text lost names with accents at Virtuoso](service-loses-accented-computed-keys.md)
 - [A `SERVICE` gave several values of `NOW` in one answer](service-now-differs-by-batch.md)
 - [An endpoint that stopped at 250 rows gave a partial answer](service-odd-cap.md)
 - [One odd key of a SERVICE lost the rows of other keys](service-odd-key-loses-other-rows.md)
@@ -545,6 +574,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A pause outside an event loop could end at once](sleep-ends-early.md)
 - [Slow downloads of a CONSTRUCT answer killed the gateway](slow-construct-readers-kill-gateway.md)
 - [Queries timed out, and were not refused, when relays or commits fell behind (J4)](slow-ledger-gives-timeouts.md)
+- [A slow ledger turned the refusal of a used key into an unknown outcome](slow-ledger-makes-a-refusal-unknown.md)
 - [One client's slow downloads made a gateway refuse everybody](slow-readers-fill-light-lane.md)
 - [Six slow downloads made others' large queries time out](slow-readers-starve-large-queries.md)
 - [45 slow downloads of a 15 MB SELECT killed the gateway](slow-select-readers-kill-gateway.md)
@@ -591,6 +621,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [No alert fired while half of all queries timed out](timeouts-raise-no-alert.md)
 - [The half-close of TLS cancelled nothing](tls-half-close-cancels-nothing.md)
 - [A token named like a secret hid its user in the audit log](token-name-hides-its-user-in-the-audit.md)
+- [A token could not be stopped while most stores were down](token-outlives-a-refused-revocation.md)
 - [A repeated revocation ended the successor too](token-requests-ignore-idempotency-key.md)
 - [The fault checker could not judge answers beside many writes in doubt](too-many-writes-in-doubt.md)
 - [A stopped gateway's trials kept their memory](trials-outlive-their-gateway.md)
@@ -621,6 +652,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A keeper forgot its promise and fences if it could not open its notes](unreadable-notes-taken-for-damage.md)
 - [Old versions of a node in an unrelated folder can push out kept states](unrelated-folders-push-out-kept-states.md)
 - [Writes to other graphs made an update fail all its attempts](unrelated-writes-starve-update.md)
+- [A node that was added and never started held up a restart](unstarted-node-blocks-a-restart.md)
 - [A query that was asked after each write was slower than its baseline](unused-results-slow-their-queries.md)
 - [An update conflicted with, and stalled, writes to a store that it could not read](update-stalls-writes-to-hidden-stores.md)
 - [An update with no length got a version, and did nothing](update-without-length-acknowledged.md)
@@ -652,6 +684,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A load of very many graphs could not commit beside a steady rival](wide-load-starves-beside-new-graphs.md)
 - [Forty paths, or 450 aggregates, killed a gateway](wide-queries-kill-gateway.md)
 - [Preparing a very wide query stalled other clients](wide-query-stalls-other-clients.md)
+- [A query of 1,000 paths took over half a minute](wide-query-starts-from-everywhere.md)
 - [An upsert into thousands of new graphs conflicted with itself](wide-write-conflicts-with-itself.md)
 - [A wildcard's patches applied 10 before 2 if anything else was listed](wildcard-patches-still-apply-10-before-2.md)
 - [A gateway that lost its folder shows metrics to its revoked root token while the ledger is down](wiped-gateway-shows-metrics-to-revoked-root.md)
@@ -661,6 +694,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Writes were refused while only queries overloaded the gateway](writes-refused-at-peak-query-load.md)
 - [Nodes that reached only the ledger's followers could not write](writes-stop-while-cut-from-the-leader.md)
 - [Without the ledger's majority, a write waited twelve seconds](writes-wait-for-dead-ledger.md)
+- [One start on a clock that was ahead aged the changes of a copied folder](wrong-clock-at-a-start-ages-later-changes.md)
 - [A clock that was ahead deleted every replica's changes](wrong-clock-deletes-change-history.md)
 - [One gateway's wrong clock spoiled the stored sign-on keys](wrong-clock-spoils-sign-on-keys.md)
 - [An XML entity lost its characters beyond U+FFFF](xml-entities-lose-characters.md)

@@ -111,3 +111,16 @@ A tester who wrote none of this compared each test at 81c9357d, by reading, with
 | All other changed tests | Only new cases, or shared set-up | |
 
 Since then, `aDropGoesUnnoticed` again asserts that the view serves, and that it was not reset.
+
+And those that changed from 81c9357d to 6f22a693:
+
+| Test | Verdict | What can now pass |
+|---|---|---|
+| `HiddenWritesTest.aDropGoesUnnoticed` | The view's assertion is back | The copy's rebuild, which is the fix |
+| `ServiceAsOneCallTest.aComputedTextWithAnAccentFindsItsRow` | Stricter on what is sent. **Looser:** the endpoint's cap of 10 rows and its 50 other rows went | Such a join fetching the whole pattern, or failing at an endpoint that caps its answers. The manual now states the first |
+| `WideDataTest.andKeepsNoPrefix…` | The same assertions; its rival now strikes at the third commit, not the second | A clash at the second commit is not tried |
+| `Costs`, `Clients` | Stricter: a fork or an old log excuses only if gateways failed too, or a second start was forced | |
+| `RandomBackupTest` | More kinds of write, and a standby that meets damage. The seeds' draws are unchanged | |
+| `CallMemoryTest`, `SavedVersionTest`, `BalancerFilesTest`, and all others | Old cases unchanged, and new ones added. `LoadsBesideDeadStoreTest` and `RewriteThrottleTest` moved to the full tier | |
+
+`KeptStatesTest` and `ChangeLogTest` have since returned to their earlier form, with [the rule that they test](large-history-gives-way-to-writes.md).

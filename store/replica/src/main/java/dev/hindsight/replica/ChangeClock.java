@@ -23,14 +23,14 @@ final class ChangeClock {
   ChangeClock(Path folder) {
     this.folder = folder;
     name = folder.resolveSibling("changes");
-    saved.startAt(
-        name,
-        () ->
-            Duration.ofMillis(
-                SharedDisk.children(folder)
-                    .mapToLong(file -> file.toFile().lastModified())
-                    .max()
-                    .orElseGet(System::currentTimeMillis)));
+    saved.startAt(name, () -> Duration.ofMillis(newestDate()));
+  }
+
+  private long newestDate() {
+    return SharedDisk.children(folder)
+        .mapToLong(file -> file.toFile().lastModified())
+        .max()
+        .orElseGet(System::currentTimeMillis);
   }
 
   private synchronized long nowMillis() {
@@ -38,7 +38,7 @@ final class ChangeClock {
   }
 
   /**
-   * Moves the clock up to the time of day, and the files' dates with it. Release 0.4.0 goes by the
+   * Moves the clock to the time of day, and the files' dates with it. Release 0.4.0 goes by the
    * time of day, so after a return to it, files that were dated earlier would end too soon.
    */
   synchronized void catchUp() {
@@ -49,6 +49,13 @@ final class ChangeClock {
           .allMatch(file -> file.toFile().setLastModified(now - ageMillis(file)))) {
         saved.set(name, Duration.ofMillis(now));
       }
+    } else if (nowMillis() - now > 10 * MOST_LAG_MILLIS) {
+      // A copy may have dated the files anew, so only their distances count. The clock goes first.
+      long shift = Math.max(0, newestDate() - now);
+      saved.set(name, Duration.ofMillis(now));
+      SharedDisk.children(folder)
+          .map(Path::toFile)
+          .forEach(file -> file.setLastModified(Math.max(0, file.lastModified() - shift)));
     }
   }
 

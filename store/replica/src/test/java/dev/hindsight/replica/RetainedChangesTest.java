@@ -291,4 +291,18 @@ class RetainedChangesTest {
             () -> replay("a", cluster.ledger.latest().layout().shard(0), new HashSet<>()));
     assertEquals(ErrorCode.VERSION_GONE, gone.code());
   }
+
+  @Test
+  void aStartOnAClockThatWasAheadDoesNotAgeFilesThatAreCopiedLater(@TempDir Path shard)
+      throws IOException {
+    Path changes = Files.createDirectory(shard.resolve("changes-0"));
+    new RunningAges(System::nanoTime)
+        .set(shard.resolve("changes"), Duration.ofMillis(System.currentTimeMillis()).plusDays(30));
+    Path copied = Files.createFile(changes.resolve("copied"));
+
+    ChangeClock clock = new ChangeClock(changes);
+    clock.catchUp();
+
+    assertTrue(clock.ageMillis(copied) < Duration.ofDays(1).toMillis());
+  }
 }
