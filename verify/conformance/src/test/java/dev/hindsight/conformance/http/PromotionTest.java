@@ -263,10 +263,11 @@ class PromotionTest extends OnTwoClusters {
   void aRetiredPrimaryGivesNoOldAnswers() throws Exception {
     attach();
     Client unaware = second.gateway();
+    Client idle = first.gateway();
     assertEquals(0, run(other, "promote"));
     assertEquals("503 NOT_READY", primary.get("/ready?stores=any").problem());
     // A gateway that did not see the handover cannot tell how long ago that was.
-    assertEquals("409 STANDBY", first.gateway().query("ASK { ?s ?p ?o }").problem());
+    assertEquals("409 STANDBY", idle.query("ASK { ?s ?p ?o }").problem());
     write(unaware, 0).ok();
     assertEquals("409 STANDBY", primary.query("ASK { ?s ?p ?o }").problem());
     SmallCluster.await(
