@@ -13,6 +13,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
 - [Changes or rollback states of over a tenth of a filling disk end before their time](large-history-gives-way-to-writes.md)
+- [A keeper that returns with a higher era stops the ledger, and its write is not salvaged](late-keeper-with-a-higher-era.md)
 - [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
 - [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
 - [A retired primary of release 0.4.0 goes on answering with old data](retired-old-release-answers-for-good.md)
