@@ -115,6 +115,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [A lease for reads](read-lease.md) | A member answers only while half of the stores say that no later ledger has them. |
 | [High-water marks](high-water-marks.md) | Gateways remember how far the ledger got, and a cold start asks them. |
 | [Deletes that found nothing](unplaced-deletes.md) | The ledger keeps their digests, so that an undo does not revive what they named. |
+| [One rule for undoing writes](repairs.md) | After a repair, a store holds what the clients' writes would have left without the undone ones. |
 
 ## Load, clients and failures
 

@@ -16,10 +16,12 @@ A series is three alternating runs on an otherwise idle virtual machine of 32 co
 | With the read lease and the views' guard | 53,100, 54,300, 53,500 | 13, 13, 13 | 0.282, 0.280, 0.288 | 49, 48, 48 | 1.11, 1.04, 1.00 |
 | 5d7bee32, a fourth time | 50,000, 53,500, 58,500 | 17, 13, 12 | 0.292, 0.281, 0.256 | 55, 45, 44 | 1.19, 1.27, 1.32 |
 | 81c9357d, with encrypted scratch and gateways' synced marks | 45,200, 53,900, 53,700 | 18, 13, 13 | 0.310, 0.278, 0.282 | 55, 48, 48 | 1.04, 1.05, 1.06 |
+| 5d7bee32, a fifth time | 42,900, 51,200, 57,500 | 16, 13, 12 | 0.326, 0.283, 0.254 | 54, 47, 44 | 1.08, 1.24, 1.25 |
+| 823b205d, near the last fix | 44,700, 50,000, 50,400 | 16, 13, 14 | 0.334, 0.295, 0.291 | 57, 50, 50 | 1.02, 1.00, 1.04 |
 | 5d7bee32, `--workload dashboards --cache` | 41,800, 43,200, 39,900 | 19, 16, 18 | 0.436, 0.442, 0.501 | 51, 51, 53 | 1.16, 1.33, 1.35 |
 | The same with the guard | 42,100, 37,400, 44,600 | 17, 23, 17 | 0.445, 0.513, 0.412 | 54, 52, 52 | 1.06, 1.19, 1.13 |
 
-Queries and small writes are within the release's range, but for 81c9357d's first run, whose p99.9 was also 167 ms against at most 47. **The load, which lasts two seconds, is a fifth slower.** That was not traced. Loads now sync more files, and replicas compare each with their data.
+Queries and small writes are within the release's range, but for 81c9357d's first run, whose p99.9 was also 167 ms against at most 47. In the last series a query took 2 to 15% more CPU time than in the release's run before it. **The load, which lasts two seconds, is a fifth slower.** That was not traced. Loads now sync more files, and replicas compare each with their data.
 
 ## The drug data, and overload
 

@@ -14,7 +14,7 @@
 
 **The order** is the folder, the standby's health, the fence, the last writes, the promotion. So the primary is not stopped for a standby that cannot take over, and each step can be repeated. The last writes come straight from the change stream. Only after a gap or a released prefix do they take a whole backup in the temporary folder, during which neither cluster takes writes.
 
-**A primary that answers 401 stops the promotion.** It is alive, and would go on acknowledging writes. One that does not answer is taken for lost.
+**A primary that answers 401 stops the promotion.** It is alive, and would go on acknowledging writes. So does any address that takes a connection. Only a primary with no such address, among all its gateways, is taken for lost.
 
 **Its readers need time to move,** and its answers are right until the new primary takes a write. So it gets a lease. `promote` first notes that in the standby's settings, and then ends the handover. Each old gateway answers for 8 seconds from its last request that saw the handover still under way. The new primary's gateways hold writes for 9 seconds from when they learn of the promotion, and then drop the note. Only the rates of clocks matter. A standby below level 2, or one that is promoted already, gives no lease.
 

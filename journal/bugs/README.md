@@ -7,22 +7,28 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [A ledger and keepers that are put back to before a drain start without later writes](cluster-put-back-to-before-a-drain.md)
 - [Damage that leaves a valid file is not noticed](damage-that-leaves-a-valid-file.md)
+- [The date in a zip's folder decides how its patches' dates are read](dated-folder-decides-its-patches-order.md)
+- [`salvage --discard` is refused after a late keeper](discard-refused-after-late-keeper.md)
+- [An undelete that was edited keeps the quads of a load that is undone afterwards](edited-undelete-keeps-an-undone-load.md)
 - [A keyed repeat applies twice once its key has been forgotten](expired-key-applies-twice.md)
 - [Fault runs that miss their limits on full cores](fault-seeds-not-yet-traced.md)
+- [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A forced start trusts a keeper on an old copy of its disk](forced-start-trusts-an-old-disk.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
 - [Changes or rollback states of over a tenth of a filling disk end before their time](large-history-gives-way-to-writes.md)
-- [A keeper that returns with a higher era stops the ledger, and its write is not salvaged](late-keeper-with-a-higher-era.md)
+- [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
+- [A serving copy that loads outgrow passes its limit by over a tenth](outgrown-copy-passes-its-slack.md)
 - [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
 - [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
-- [A retired primary of release 0.4.0 goes on answering with old data](retired-old-release-answers-for-good.md)
+- [A primary of release 0.4.0 that returns after a promotion answers from old data](returning-old-release-answers.md)
 - [A majority of members that is started anew leaves the old majority answering](second-ledger-leaves-the-first-answering.md)
+- [A join on computed text with no ASCII letter or digit fails at an endpoint's cap](service-computed-key-without-ascii-fails-at-a-cap.md)
+- [Some patches' names are taken for what they are not](some-patch-names-mislead.md)
 - [A cold or starved cluster refused some requests late](starved-cluster-refuses-late.md)
+- [A blank node that was stored under the escaped label of another cannot be named](stored-hex-label-names-another-node.md)
 - [Searches are slow or refused for two minutes after a restart](text-indexes-are-not-saved.md)
 - [Two histories each answer without the other's writes until they meet](two-histories-answer-until-they-meet.md)
-- [Undoing two bad writes, the older first, leaves the store empty](two-undone-replacements-leave-nothing.md)
-- [An undelete brings back a load that was undone](undelete-revives-an-undone-load.md)
 - [Work that nobody could foresee is refused late](unforeseen-work-is-refused-late.md)
 - [A waived store does not bring back what it alone kept of other stores](waived-store-alone-kept-anothers-change.md)
 - [A load of over 100,000 new graphs holds up queries for a moment](wide-load-holds-up-queries.md)
@@ -56,6 +62,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`backup --follow` exited after three drops](backup-follower-exits-after-drops.md)
 - [`backup` gave up when its gateway was away for a moment](backup-gives-up-when-gateway-restarts.md)
 - [A backup's list of graphs was older than its data](backup-lists-graphs-of-an-older-version.md)
+- [A backup of a standby kept keys that the standby had given up](backup-of-a-standby-keeps-freed-keys.md)
 - [A running backup kept its primary's first graph bases](backup-origin-goes-stale.md)
 - [A growing backup never noticed changed bytes](backup-overlooks-its-own-damage.md)
 - [A graph with a non-ASCII blank label made a backup useless](backup-with-accented-blank-graph.md)
@@ -63,25 +70,30 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Balancers waited a week for a machine that had died](balancers-wait-for-dead-machine.md)
 - [A restore to a listed time lacked writes from before it](base-backup-dated-too-late.md)
 - [A base in SPARQL, or given to a Turtle load, was rewritten](base-is-rewritten.md)
+- [The label that an answer gave for a blank node found nothing](blank-label-of-an-answer-finds-nothing.md)
 - [A backup of one store that lacked another's names under its prefix had to be restored after that one](blind-store-backup-restores-in-one-order.md)
 - [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
 - [Large updates that arrive briskly get others' long answers refused](brisk-uploads-refuse-long-answers.md)
 - [After a node was removed, the disruption budget allowed two evictions](budget-allows-two-evictions-after-node-removed.md)
 - [The disruption budget counted a pod whose disk was full](budget-counts-pod-with-a-full-disk.md)
 - [A burst of joins with a hung SERVICE passed its client's share of memory](burst-of-service-joins-passes-its-share.md)
+- [The fault checker called a scan wrong after a burst of unanswered writes](burst-of-unanswered-writes-is-misjudged.md)
 - [A busy replica was taken for gone](busy-replica-taken-for-gone.md)
 - [Writes got 503 from stores whose replicas were only short of CPU](busy-voters-taken-for-dead.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
 - [The result cache told a token what was written to a hidden store](cache-reveals-writes-to-hidden-stores.md)
 - [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
 - [A cancelled load commits when its store returns](cancelled-load-commits-later.md)
+- [Four cancelled rollbacks made a shard refuse the next for two minutes](cancelled-rollbacks-block-the-next.md)
 - [A certificate that was unreadable for a moment was never served](certificate-not-read-after-its-owner-is-mended.md)
 - [`changes --follow` went on in another cluster](change-follower-crosses-into-another-cluster.md)
 - [Many readers of large updates killed the gateway](change-readers-kill-gateway.md)
 - [Readers of changes with long literals killed every node](change-readers-of-long-literals-kill-all-nodes.md)
 - [A cheap constant's lost trial took the view from a dear one](cheap-constant-ends-a-dear-view.md)
+- [The checker judged a gateway's first seconds back as settled](checker-takes-a-return-for-calm.md)
 - [The fault checker was weaker than the manual](checker-weaker-than-manual.md)
 - [Under a claimed prefix, a POST repeated across an upgrade named a graph that it had not made](claimed-repeat-names-another-graph.md)
+- [`CLEAR ALL` missed a graph whose name its store had just taken](clear-all-misses-a-taken-graph.md)
 - [`CLEAR NAMED` rewrote the default graph of a `--no-copy` store](clear-named-rewrites-a-no-copy-store.md)
 - [A later `CLEAR NAMED` spoiled the undoing of a delete](clear-named-spoils-an-undo.md)
 - [Two idempotency keys from the command line were one](cli-idempotency-keys-collide.md)
@@ -174,6 +186,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A delete of nothing gave the graph's name to the deleter's store](empty-delete-claims-graph-name.md)
 - [The empty file of a failed export emptied a store](empty-file-replaces-store.md)
 - [A ledger that looked new gave `STORE_UNREACHABLE` and named no store](empty-ledger-names-no-store.md)
+- [Undoing two loads brings back a deleted triple](empty-replay-revives-a-delete.md)
 - [A replica on an empty folder vouched for an old ledger](empty-replica-confirms-old-ledger.md)
 - [A blank password was the root token](empty-root-token-opens-cluster.md)
 - [`using-graph-uri=` with no value let a delete empty every store](empty-using-graph-deletes-everywhere.md)
@@ -188,7 +201,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A failed load of very many graphs kept the prefixes that it had claimed](failed-load-claims-prefixes.md)
 - [A load that failed at its commit kept names beyond 9 MiB](failed-load-keeps-names.md)
 - [A promotion that failed left no cluster taking writes](failed-promotion-stops-both-sites.md)
-- [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A fifth member mixed its log with one that four had begun without it](fifth-member-mixes-its-log.md)
 - [Queries that wait for a view's fill time out](fill-waiters-time-out.md)
 - [Queries that waited for a view's fill became too old to refuse](fill-waiters-too-old-to-refuse.md)
@@ -258,6 +270,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The context of a type leaked from a JSON-LD type map](jsonld-type-map-context-leaks.md)
 - [A JSON-LD term that was mapped to an unknown keyword got another predicate](jsonld-unknown-keyword-mapping.md)
 - [JSON with a forgotten context emptied a graph](jsonld-without-context-empties-graph.md)
+- [The test of a jump sent its load to the gateway that was cut off](jump-test-starves-its-healthy-gateway.md)
 - [The JVM's warnings landed among a command's data](jvm-warnings-in-output.md)
 - [`--keep-made` undid a concurrent revocation](keep-made-revives-tokens.md)
 - [Keys' fingerprints confirmed guesses at the hidden part of a write](key-hashes-confirm-guesses-at-hidden-writes.md)
@@ -278,6 +291,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A shard that filled 44% of its disk could not be split](large-shard-cannot-be-split.md)
 - [A limited token could tell that a hidden store was dropped](large-writes-to-hidden-stores-show.md)
 - [An update that lost 30 times got 503](lasting-conflict-gets-503.md)
+- [The rule for a late keeper applied beside nodes of 0.4.0](late-keeper-rule-had-no-level.md)
+- [A keeper that returned with a higher era stopped the ledger, and its write was not salvaged](late-keeper-with-a-higher-era.md)
+- [A late replica that keeps no log stopped the ledger](late-replica-holds-up-a-cold-start.md)
 - [A replica that was ahead of the ledger joined once the versions passed its own](late-replica-joins-with-other-writes.md)
 - [A late replica's lost writes were not saved once its shard had split or moved](late-replica-of-a-split-shard.md)
 - [A late record of a load kept a replica's log from being trimmed](late-staged-record-keeps-the-log.md)
@@ -298,6 +314,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A store's writer could not load quads into its own graphs](load-of-own-graph-refused.md)
 - [`hindsight update` and the console did not say what a `LOAD` left out](load-omissions-hidden-by-update-clients.md)
 - [A load fails if its shard's voters are emptied in turn](load-trusts-emptied-voters.md)
+- [A load waited for serving copies past its timeout](load-waits-for-copies-past-its-timeout.md)
 - [Loaded datatypes filled the heap of a gateway](loaded-datatypes-exhaust-gateway.md)
 - [Forty small loads end a running query's snapshot](loads-end-running-snapshots.md)
 - [Loads waited for minutes on a filling disk](loads-wait-minutes-for-a-split.md)
@@ -348,6 +365,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [No leader was elected while all members' disks were slow](no-election-on-slow-disks.md)
 - [Nodes that share a disk each took a quarter of it for old versions](nodes-on-one-disk-push-out-kept-states.md)
 - [A NUL in a datatype stored another literal](nul-in-datatype-changes-literal.md)
+- [A number before a patch's date was taken into the date](number-before-a-patch-date-misordered.md)
 - [Numbered patches applied as 1, 10, 11, 2](numbered-patches-apply-out-of-order.md)
 - [Texts that 0.4.0 left in a browser went to the next user](old-console-texts-go-to-the-next-user.md)
 - [An idempotency key from before 0.3.0 ends with its token](old-keys-end-with-their-token.md)
@@ -386,8 +404,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A parameter made `MINUS` remove every row](parameter-makes-minus-remove-every-row.md)
 - [A clock that was once wrong spoiled a backup's times for long after](past-clock-error-spoils-restore-to-time.md)
 - [A read of an earlier version showed a hidden store's triples](past-version-shows-hidden-stores.md)
+- [A patch failed with "version is gone" when another store was dropped](patch-beside-a-drop-fails.md)
+- [Patches named by a date and a time applied by their day of the month](patch-date-with-a-time-misordered.md)
 - [Patches with years in their names applied out of order](patch-dates-misread.md)
 - [A patch dropped a row that named another store's graph](patch-drops-a-row-for-another-store.md)
+- [A large patch got an internal error when the gateway's disk failed](patch-on-a-full-disk-gets-500.md)
 - [A patch that released a prefix was refused for an unrelated graph](patch-that-releases-a-prefix-stops-a-copy.md)
 - [Overlapping first writes to one path, in two spellings, made two graphs](path-spellings-race.md)
 - [A lapsed lease stopped queries for as long as most stores were stopped](paused-members-end-queries-beside-stopped-stores.md)
@@ -398,20 +419,24 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`POST /data?format=nq` invented a graph](post-of-quads-invents-graph.md)
 - [A power cut after a bulk write spoiled its rollback state](power-cut-spoils-rollback-state.md)
 - [`promote` advised doing without writes when the standby only lacked a store](promote-advises-losing-writes.md)
+- [An interrupted `promote` refused its own backup when it was run again](promote-again-refuses-its-own-backup.md)
 - [Behind a balancer, `promote` took a paused primary for lost](promote-behind-haproxy-leaves-two-primaries.md)
 - [A promotion left out intact writes, and exited with 0](promote-drops-intact-writes.md)
 - [`promote` took a primary for lost after one failed request](promote-gives-up-on-a-live-primary.md)
+- [`promote` took a primary that could still be reached for lost](promote-takes-a-reachable-primary-for-lost.md)
 - [After a promotion or a restore, a path named another graph](promoted-standby-has-other-graph-paths.md)
 - [Behind a balancer, a DELETE whose body had no length dropped the whole graph](proxied-delete-drops-whole-graph.md)
 - [The command line did not say that a write behind a proxy was in doubt](proxy-failure-not-explained.md)
 - [Other engines' pseudo-graphs matched nothing](pseudo-graphs-answer-empty.md)
 - [Loads of quads for a silent store hold up uploads to the first store](quad-loads-wait-in-first-stores-lane.md)
+- [A query that ran beside a `drop-store` got `STORE_UNREACHABLE`](query-beside-a-drop-finds-store-unreachable.md)
 - [Plain queries failed with `VERSION_GONE` on full disks](query-fails-when-its-snapshot-is-gone.md)
 - [A quick query with few cache hits was slower than its baseline](quick-results-recorded-in-vain.md)
 - [A quiet gateway refused one of two quick updates](quiet-gateway-refuses-second-update.md)
 - [A filter with RAND() ran after the join around its group](random-filter-after-the-join.md)
 - [ORDER BY RAND() LIMIT n sampled the end of the data](random-sample-from-the-end.md)
 - [A rare class kept a slow plan for minutes](rare-class-keeps-a-slow-plan.md)
+- [Patches with rare forms of dates applied out of order](rare-patch-dates-misordered.md)
 - [Faults of Ratis that were read in its source](ratis-leads.md)
 - [RDF4J could not read a literal with a form feed](rdf4j-gets-406-for-a-form-feed.md)
 - [rdflib's `Dataset.query` was always empty](rdflib-dataset-queries-answer-empty.md)
@@ -485,6 +510,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A full restart waited for a node that had been removed](restart-waits-for-a-removed-node.md)
 - [A restore that was cut between its keys could not be finished](restore-cut-between-keys-cannot-finish.md)
 - [`restore --store` deleted a graph that the repair had moved](restore-drops-repaired-graph.md)
+- [A restore at a gateway of 0.4.0 failed between its data and its keys](restore-fails-at-an-old-gateway.md)
 - [A restore that was cut off after its data could not be finished](restore-fails-with-data-but-no-keys.md)
 - [After a restore of one store, a keyed revocation applied twice](restore-forgets-keys-of-revocations.md)
 - [A restore gave up at a 429 after its upload](restore-gives-up-when-overloaded.md)
@@ -494,6 +520,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Restoring store by store failed, since the first claimed the second's graph](restore-store-by-store-refused.md)
 - [A restore to a time lacked that second's earlier writes](restore-to-time-omits-acknowledged-writes.md)
 - [Small queries with many FROM graphs filled the heap through the result cache](result-cache-keys-kill-gateway.md)
+- [A retired primary of release 0.4.0 goes on answering with old data](retired-old-release-answers-for-good.md)
 - [A retired primary answered from old data](retired-primary-answers-from-old-data.md)
 - [A revocation that was repeated until it gave 404 came undone](revocation-404-not-witnessed.md)
 - [A revocation missed the tokens of a maker that had ended with keep-made](revocation-misses-tokens-of-an-ended-maker.md)
@@ -509,8 +536,11 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A revoked root token worked on a gateway with an empty folder](root-of-wiped-gateway-survives.md)
 - [Revoking root with every store down revoked nothing](root-revoked-with-stores-down.md)
 - [A route needed no right unless its handler asked for one](route-without-a-right.md)
+- [A salvage exported the wrong branch if both ended at one version](salvage-exports-the-wrong-branch.md)
 - [After a salvage, a keyed update that had matched nothing ran again](salvage-forgets-keys-of-idle-updates.md)
 - [A salvage kept one side, and did not say which quads the other had](salvage-keeps-one-side.md)
+- [A salvage failed on a file that its replica had just replaced](salvage-reads-files-that-have-gone.md)
+- [A salvage took a replica of another branch for one that was only ahead, and lost writes](salvage-takes-a-diverged-replica-for-ahead.md)
 - [A salvage undid claims and writes that were acknowledged beside it](salvage-undoes-what-came-meanwhile.md)
 - [`SAMPLE(LANG(?l))` compared with case](sampled-tag-heeds-case.md)
 - [A saved serving copy was resumed in a cluster that had been put back](saved-copy-outlives-a-lost-era.md)
@@ -531,6 +561,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two splits in a row deleted the store's changes](second-split-drops-change-history.md)
 - [Undoing a second delete brought nothing back](second-undo-restores-nothing.md)
 - [Undoing a delete revived a graph whose drop an earlier repair had replayed](second-undo-revives-a-dropped-graph.md)
+- [A join on computed text with an accent failed at an endpoint that caps its answers](service-accented-computed-key-fails-at-a-cap.md)
 - [`SERVICE` accepted malformed answers](service-bad-answer-accepted.md)
 - [One endpoint's malformed language tag dropped another's matches](service-bad-tag-spoils-keys.md)
 - [`IRI()` inside `SERVICE` ignored the base](service-base-lost.md)
@@ -565,7 +596,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A repeated `cluster set` succeeded though no store had noted it](set-again-not-witnessed.md)
 - [`cluster set` from an older folder gave withdrawn rights back](set-from-older-folder-revives-access.md)
 - [A link to a shape that only another gateway had run gave 404](shape-of-another-gateway-gives-404.md)
+- [A short body that came after its head queued before it was judged](short-body-in-pieces-queues.md)
 - [A replica's short pause got a small burst of heavy queries refused](short-pause-refuses-heavy-burst.md)
+- [A short write tore a gateway's high-water mark, and counted as saved](short-write-tears-a-gateways-mark.md)
 - [Keepers in a sibling history vouched for a waived store](sibling-history-vouches-for-a-waived-store.md)
 - [A gateway that started while the provider was down refused its users](sign-on-keys-lost-in-outage.md)
 - [Sign-on took a token with an empty subject](sign-on-takes-empty-subject.md)
@@ -605,6 +638,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A standby stopped at a gap in which a prefix went to another store](standby-stops-at-moved-prefix.md)
 - [A standby's lost store could not be recreated, and it claimed to hold it](standby-store-cannot-be-recreated.md)
 - [A standby stopped for good at a name that its primary had freed](standby-stuck-after-catching-up.md)
+- [A standby stopped for good at a graph with no home, though a later base led past it](standby-stuck-at-a-graph-with-no-home.md)
 - [A new or starved gateway let in ten seconds of work](starved-loop-lets-in-too-much.md)
 - [A stopped node lost its roles](stopped-node-loses-its-roles.md)
 - [A backup or restore of one store left out the keys from before an upgrade](store-backup-omits-old-keys.md)
@@ -614,6 +648,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`restore --store` restored no idempotency keys](store-restore-forgets-keys.md)
 - [The restore of one store failed while another was down](store-restore-needs-other-store.md)
 - [After `restore --store`, a repeat was acknowledged though another store lacked the write](store-restore-swallows-shared-write.md)
+- [A token that was stored was called not applied](stored-token-called-not-applied.md)
 - [A store that gave a stray back could not be rolled back to before that](stray-repair-ends-rollback.md)
 - [The repair of stray graphs took the home of healthy ones](stray-repair-unlists-other-graphs.md)
 - [A sound zip was refused as damaged](streamed-zip-called-damaged.md)
@@ -630,12 +665,15 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Two rebuilds at once could both fail, or print a token that did not work](two-rebuilds-at-once.md)
 - [Of two long SERVICE solutions at once, one was refused](two-service-solutions-refused.md)
 - [Two tests failed on a busy machine](two-tests-failed-on-a-busy-machine.md)
+- [Undoing two bad writes, the older first, leaves the store empty](two-undone-replacements-leave-nothing.md)
 - [A type map's context still reached inner nodes in two forms](type-map-context-still-leaks.md)
 - [A rollback that was not applied had claimed a prefix](unapplied-rollback-claims-prefixes.md)
 - [A keeper vouched for a damaged log, and a write was lost](unchecked-keeper-log-loses-write.md)
 - [An undelete counted a rolled-back write if that had changed another store too](undelete-counts-a-rolled-back-write-to-two-stores.md)
 - [Undoing a delete refilled a restricted graph in the default store](undelete-follows-graph-into-default-store.md)
+- [An undelete brings back a load that was undone](undelete-revives-an-undone-load.md)
 - [Undoing a delete revived a graph that was dropped before the upgrade](undelete-revives-graph-dropped-before-upgrade.md)
+- [An undelete took back an edit in another store](undelete-writes-to-an-untouched-store.md)
 - [`cluster init` took a host name that no client could use](underscore-in-host-name-breaks-clients.md)
 - [After a rollback, undoing an earlier delete brought nothing back](undo-after-a-rollback-restores-nothing.md)
 - [An undo after an upgrade silently revived a triple](undo-after-upgrade-revives-a-delete.md)
@@ -659,6 +697,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An update with no length got a version, and did nothing](update-without-length-acknowledged.md)
 - [The upgrade from 0.3.0 did not notice a ledger that had lost only a revocation](upgrade-misses-a-lost-revocation.md)
 - [An upgrade replayed refused commands under new rules](upgrade-replays-refused-commands.md)
+- [The upgrade test failed now and then on a refusal that was right](upgrade-test-meets-a-right-refusal.md)
 - [An upgrade from 0.3.0 waited for a node that had been removed](upgrade-waits-for-a-drained-node.md)
 - [An upload ignored `Content-Encoding` and `charset`](upload-ignores-its-headers.md)
 - [A view drew one random number for all groups](view-draws-one-random-number-for-all-groups.md)
@@ -666,6 +705,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Filling sixteen views killed a gateway](view-fills-kill-gateway.md)
 - [A view kept the rows of a dropped graph for good](view-keeps-forgotten-predicate.md)
 - [A view of a cheap aggregate stays, although it is slower than its baseline](view-slower-than-baseline.md)
+- [A test of the views' guard trusted real times](view-test-trusted-real-times.md)
 - [On full cores, a waiter's 429 took over a second](waiters-refused-late-on-full-cores.md)
 - [A large form that had to wait was refused, for a failure of a sound disk](waiting-form-loses-its-text.md)
 - [A waiting ledger gave STORE_UNREACHABLE with no store's name](waiting-ledger-blames-unnamed-store.md)

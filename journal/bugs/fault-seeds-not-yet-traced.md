@@ -50,3 +50,11 @@ Its history and its exact options were not kept, so its cause is inferred. It sh
 So starvation alone gives the error, and splits alone did not. A gateway always lets four writes in, to learn when their stores have caught up. If every commit takes longer than its timeout, those end with their outcome unknown. No other way to learn that has been tried.
 
 The recovery of 115 s fits the checker's wait for all nodes to be ready at once: a node is not ready while it opens a new half, and one split began every two or three seconds. That was not reproduced.
+
+## Seed 7102 again
+
+It ran once on b9ae39b9, on four cores, [as recorded](starved-cluster-refuses-late.md#what-remains) but with gateway heaps of 1 GiB and a log of their pauses. None of 10,154 refusals was late, and no pause took over 0.2 s. So there was nothing to trace, and the bug stays open. The run **failed** all the same, since it again learned no plan for one of its faults to mislead.
+
+## `FeatureFaultsTest` on a slow host
+
+It **failed** once in CI, at 005cbc73. The host was shared, and at that time a fixed loop took 2.4 times its usual CPU time, as did the build. Of 11,032 queries, 4,706 were refused. Nine refusals were late, by up to 9 s; 11 writes got 503 while one node was down amid splits; and too few answers came from copies. No answer was wrong, and no write lost. The late refusals fit [starvation](starved-cluster-refuses-late.md). The failed writes were not traced. The test and its share of the cores are unchanged.

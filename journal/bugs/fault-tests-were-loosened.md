@@ -1,6 +1,6 @@
 # Eight fault tests or checkers were made looser during 0.4.0
 
-Status: fixed
+Status: open
 
 - **Found by** a review of 5d7bee32 against 49d115d8.
 - **Cause.** Most were changed when the kept log replaced the rebuild, some of them after they had failed.
@@ -124,3 +124,47 @@ And those that changed from 81c9357d to 6f22a693:
 | `CallMemoryTest`, `SavedVersionTest`, `BalancerFilesTest`, and all others | Old cases unchanged, and new ones added. `LoadsBesideDeadStoreTest` and `RewriteThrottleTest` moved to the full tier | |
 
 `KeptStatesTest` and `ChangeLogTest` have since returned to their earlier form, with [the rule that they test](large-history-gives-way-to-writes.md).
+
+## The fourth check
+
+A developer who wrote none of these compared, by reading, those that changed from 6f22a693 to b9ae39b9.
+
+| Test | Verdict | What can now pass |
+|---|---|---|
+| `KeptStatesTest`, `ChangeLogTest` (5d7bee32) | The rows on room are back. `ChangeLogTest`'s case on the budget was rewritten, and its new figures were not judged | |
+| `ReplicaRunbooksTest` | **Looser:** it no longer asserts that the full-disk runbook leaves no history. That went with the runbook's `$KEEP` | A runbook that frees no room |
+| `PromotionTest` | As strict; its idle gateway starts before the promotion | A gateway that starts in a retired cluster is not asked |
+| `RootTokenTest` | Stricter: `/metrics` too | |
+| `HistoryHandoverTest` | As strict | |
+| All others | Only added lines | |
+
+What was still looser:
+
+| Test | Now |
+|---|---|
+| `Scene.putBack` | Each scene that uses it is played again with wiped gateways, and the operator adds `--without` when told to. If the start then waits for a silent node, as it must, that play ends early; its promises are still checked. None is broken |
+| `PromotionTest` | The cache, `/data` and `/changes` are tried both with a lease and without |
+| `BriefWorkTest`'s deleted case | `HeavyBurstTest.notEvenIfTheFirstFewWereQuick`, which passes |
+| `ServiceAsOneCallTest`'s accent | The 50 rows are back. With the cap it fails: [an open bug](service-accented-computed-key-fails-at-a-cap.md) |
+| The simulation's excuses | **Unchanged.** Each excuse for a missing write needs a forced start after a lost ledger. `gatewaysFailed`, `nodesExcused` and `ledgerLost` still last the whole storm |
+
+`verify/planted-bugs/run` caught all 22 of its bugs at b9ae39b9.
+
+## The fifth check
+
+A tester who wrote none of these compared, by reading, those that changed from b9ae39b9 to 3d6f4f78.
+
+| Test | Verdict | What can now pass |
+|---|---|---|
+| The fault checker's `Calm` | **Looser, narrowly and rightly:** a fault that lifts itself starts the minute again | Answers from the stores, or plans that differ, in the up to 23 s between that lift and the healing. They were judged only if the episode was a minute old |
+| `Replay`, `Subsets` | Unchanged with up to 36 writes in doubt. **Looser, and rightly,** with more: it tried only 36, and called right answers wrong | An answer with all writes in doubt up to some point in the order of sending, and any of the next 36. Each must still be whole. As before, nothing is noted of such an answer, so a later one may lack those writes |
+| `Gateways`, `Recorder` | The same assertions, seeds and rates, but **another workload:** the healthy gateway gets half of the load during `outlast-feed`, not next to none | The gateway that is away gets about half as many requests. The floors on answers from views are easier to reach |
+| `RollingUpgradeTest` | **Looser, narrowly:** one refusal is followed by a second command | A forced start that wrongly says node-3 has seen commits which no log has. The test does not check that claim |
+| `Scene` | Stricter: the first play is unchanged, and a second is added | The second ends early if the start waits for a silent node, and obeys `--without G,O,S`. Neither is checked to be needed |
+| `LateHeirScenesTest`, by `ForkedScene` | Stricter: its last check was empty | As before, a forked scene skips `checkOutcomes`, so only its own assertions look for lost writes. Three kinds of report are excused by their words, for any store |
+| `LoneWitnessTest`'s drop | Stricter: no mark, and the fence, the refusal and the salvage are required. **Looser** on when the fence comes | A fence that comes some time after the waiver ends. No query is sent in between, so the dropped data could be served then |
+| `PromotionTest` | Stricter: no mark, and more reads are refused. The proxy also hides `level`, as 0.4.0 does | The lost primary is a closed port that the standby is told of, not its own gateway that was stopped. A primary that names a level and still acts as 0.4.0 is not tried |
+| `ViewsTest` | The same limit, and a new assertion. **An easier case:** upkeep is charged 20 ms a look | A guard that notices only a large difference in cost |
+| `JudgedOnArrivalTest`, `HeavyBurstTest`, `NameOrderTest`, `UndoRunbookTest`, `ServiceAsOneCallTest` | Stricter: old cases keep their assertions, and two lost their marks | |
+| `LostCommitsTest`, `ServingCopiesTest`, `LoadAcrossSplitTest`, `SmallCluster`, `MemoryFile` | As strict: shared set-up, or a new parameter that changes nothing | |
+| All others, `LateNodesTest` among them | Only added lines | |

@@ -7,5 +7,5 @@ Status: fixed
 - **Cause.** `/ready` fails without the ledger, so the balancer answered with its own 503. [The earlier fix](promote-gives-up-on-a-live-primary.md) stopped only for an error that a gateway had worded.
 - **Fix.** Any HTTP error from that address stops `promote`, which names `--leave-primary`.
 - **Cost.** If a site is lost and its balancer is not, the operator must give that option.
-- **Limit.** A balancer that passes TCP on and closes the connection still looks like a lost site. `--primary` covers that.
+- **Later.** A balancer that passes TCP on [stops it too](promote-takes-a-reachable-primary-for-lost.md).
 - **Test.** `PromotionTest.soDoesABalancerThatFindsNoGatewayReady`.

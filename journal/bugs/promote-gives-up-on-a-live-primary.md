@@ -7,5 +7,5 @@ Status: fixed
 - **Cause.** It asked once, and took even a gateway's own 503 for absence.
 - **Fix.** It asks for 12 seconds. It then stops if a gateway has answered, or if `--primary` was given. `--leave-primary` is the way on.
 - **Cost.** The promotion for a lost site takes 12 seconds longer, unless that option is given.
-- **Limit.** Without `--primary`, an address that stays silent counts as a lost site, even if the cluster has other gateways.
+- **Later.** It also [heeds a silent gateway, and tries the others](promote-takes-a-reachable-primary-for-lost.md).
 - **Test.** `PromotionTest.soDoesOneWhoseGatewayAnswersWithoutItsLedger`.

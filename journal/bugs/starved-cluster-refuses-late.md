@@ -42,6 +42,8 @@ Seed 3 then held in two whole runs, and seed 2 up to its first recovery.
 
 `faults --seed 7102 --writes 90 --stores alpha,beta,gamma,delta --nodes 0 --shards 1 --duration 110s --settle 0` **still fails,** with 20 processes on four cores. 110 of 46,456 refusals took 1 to 1.5 s. All but one came together, on one gateway in the load's first seconds. That looks like one stall of its process, whose cause was not traced, and it has no test. The run also learned no plan for one of its faults to mislead.
 
+`OutlastedFeedTest` fails likewise with three runs at once on eight cores: 1 to 13 refusals a run took 1 to 9.6 s, nearly all in the load's first 15 s. With two at once, as in CI, the slowest refusal of any fault test took 0.8 s.
+
 The fix brought two bugs, which a reading found and which are in no release:
 
 - A holder that turned away forwarded queries never began its copy (`ServingCopiesTest.aHolderThatOnlyTurnsAway...`).

@@ -2,10 +2,24 @@
 
 Status: open
 
+The drop is fixed, unless the store was written to since. For the write no fix is possible.
+
 - **Found by** a tester who compared `LoneWitnessTest` with its form in 0.3.0.
 - **How it shows.** The ledger loses its disks, and a forced start waives the only stores that had kept its last entries. Then they return.
-  - An acknowledged `drop-store` of a store that was down stays undone, and that store serves its data. 0.3.0 dropped it again, unless it had been written to since.
+  - An acknowledged `drop-store` of a store that was down stayed undone, and that store served its data. 0.3.0 dropped it again, unless it had been written to since.
   - A write to another store, which was never acknowledged but which a query saw in a serving copy, stays absent. 0.3.0 failed this too.
-- **Cause.** A returning keeper fences only the stores that it keeps, and sets the rest of its tail aside. Histories are never merged.
-- **Not tried.** The keeper could have those other stores fenced too. That would stop a store that lacks no acknowledged write, and a salvage has no export for a store that its lost branch dropped.
-- **Tests,** expected to fail: `LoneWitnessTest.withNoLaterWriteThatDropComesBackWithTheWaivedStore` and `sinceAQuerySawThatWriteItComesBackWithTheWaivedStore`.
+- **Cause.** A returning keeper fenced only the stores that it keeps. A drop is the one change that is acknowledged without its own store's keepers.
+
+## The drop
+
+- **Fix.** From level 2, a keeper that sets its log aside also fences each store which that log has dropped and the new one serves (`LostDrops`). A salvage then empties the store, or keeps it with `--discard`. A store that the running history has changed since is left alone, as in 0.3.0, and so is one that is itself waived or fenced at that moment.
+- **Cost.** The keeper replays its old log once, and only if that has a lost entry for a store that has been idle since.
+- **Test.** `LoneWitnessTest.withNoLaterWriteThatDropComesBackWithTheWaivedStore`
+
+## Why the rest cannot be fixed
+
+Take two runs. In one, the change reaches only the ledger and store A. In the other, nobody sends it. In both, the ledger then loses its disks, the gateways are lost or put back, A is cut off, and the operator waives A. Every node that runs now has the same disk and gets the same messages in both runs, so it gives the same answers. In the second run it must serve the other store, B, and take its writes, since that is what a waiver is for. So in the first run too, B is served without the change until A returns.
+
+Nor can A's return mend the write. Say that it was `INSERT DATA { X }`, that a query saw X, and that during the waiver `INSERT { Y } WHERE { FILTER NOT EXISTS { X } }` was acknowledged, and a query saw Y without X. No order of the two writes gives both answers, so there is no state to go back to. Applying the old write late could also undo an acknowledged one, if it deletes. It was never acknowledged, so leaving it out keeps the brief's promises. It stays in A's `aside/`.
+
+- **Test,** expected to fail: `LoneWitnessTest.sinceAQuerySawThatWriteItComesBackWithTheWaivedStore`

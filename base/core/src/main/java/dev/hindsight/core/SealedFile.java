@@ -1,7 +1,6 @@
 package dev.hindsight.core;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -34,7 +33,7 @@ public record SealedFile(String marker, int format) {
    */
   public void overwrite(Path file, Consumer<Encoder> content) throws IOException {
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      channel.write(ByteBuffer.wrap(frame(0, content).toBytes()), 0);
+      Folders.write(channel, frame(0, content).toBytes(), 0);
       channel.force(false);
     }
   }

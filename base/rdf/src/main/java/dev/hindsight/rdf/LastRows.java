@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RandomFile;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermTable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -120,7 +121,7 @@ public final class LastRows implements AutoCloseable {
       }
       file.write(fileBytes, rows.array(), 0, rows.size());
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw diskFailed(failure);
     }
     fileBytes += rows.size();
     return new Block(fileBytes - rows.size(), rows.size(), Checksums.of(rows.array(), rows.size()));
@@ -135,8 +136,14 @@ public final class LastRows implements AutoCloseable {
       }
       return new Decoder(bytes);
     } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      throw diskFailed(failure);
     }
+  }
+
+  /** Another gateway may well take the request, or this one once it has room. */
+  private static HindsightException diskFailed(IOException cause) {
+    return new HindsightException(
+        ErrorCode.NOT_READY, "the disk for scratch files failed: " + cause.getMessage(), cause);
   }
 
   /** Hands over the rows, in no order, as if those whose rank does not count had not been added. */

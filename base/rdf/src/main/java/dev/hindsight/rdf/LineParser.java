@@ -36,6 +36,11 @@ final class LineParser {
   private final boolean quads;
   private final boolean patch;
   private final boolean restoring;
+
+  /** Whether labels are those that answers give, as in a patch or a parameter. */
+  private final boolean namesStoredNodes;
+
+  private final String freshPrefix;
   private final byte[] blankPrefix;
   private final QuadSink sink;
   private final Slice subject = new Slice();
@@ -50,6 +55,8 @@ final class LineParser {
     quads = document.syntax().namesGraphs();
     patch = document.syntax() == Syntax.PATCH;
     restoring = document.keepsLabels();
+    namesStoredNodes = blankPrefix.isEmpty() && !restoring;
+    freshPrefix = blankPrefix;
     this.blankPrefix = Term.blank(blankPrefix).bytes();
     this.sink = sink;
   }
@@ -198,7 +205,7 @@ final class LineParser {
     int start = at;
     boolean ascii = true;
     while (isLabelByte(input[at])
-        || isColonOfPatch(input[at])
+        || input[at] == ':'
         || (at > start && (input[at] == '-' || input[at] == '.'))) {
       ascii &= input[at++] >= 0;
     }
@@ -212,7 +219,7 @@ final class LineParser {
     if (end == start) {
       throw expected("a blank node's label");
     }
-    prefixed(into, blankPrefix, start, end);
+    labelled(into, start, end);
   }
 
   /** As Jena writes a blank node that keeps its label. */
@@ -225,7 +232,27 @@ final class LineParser {
     if (!restoring) {
       checkLabel(start, end);
     }
+    labelled(into, start, end);
+  }
+
+  private void labelled(Slice into, int start, int end) throws BadLine {
     prefixed(into, blankPrefix, start, end);
+    if (namesStoredNodes && input[start] == 'h') {
+      into.set(Term.blank(StrictLabels.undo(into.text())));
+    } else if (!namesStoredNodes && !restoring && hasColon(start, end)) {
+      // Some readers of N-Triples refuse a colon, and a new node may have any label.
+      within(
+          into.set(
+              BlankLabels.labelled(freshPrefix, new String(input, start, end - start, UTF_8))));
+    }
+  }
+
+  private boolean hasColon(int start, int end) {
+    int colon = start;
+    while (colon < end && input[colon] != ':') {
+      colon++;
+    }
+    return colon < end;
   }
 
   /** Otherwise a no-break space after a label would make it another node's. */
@@ -233,7 +260,7 @@ final class LineParser {
     int[] label = new String(input, start, end - start, UTF_8).codePoints().toArray();
     for (int i = 0; i < label.length; i++) {
       int point = label[i];
-      if (!isColonOfPatch(point)
+      if (point != ':'
           && !(i == 0
               ? RiotChars.isPNChars_U_N(point)
               : point == '.' || RiotChars.isPNChars(point))) {
@@ -258,11 +285,6 @@ final class LineParser {
     }
     at--;
     return unescapeUpTo(' ');
-  }
-
-  /** A patch can name the nodes of an export, whose labels may have colons. */
-  private boolean isColonOfPatch(int character) {
-    return patch && character == ':';
   }
 
   private static boolean isLabelByte(byte unit) {

@@ -1,196 +1,170 @@
 package dev.hindsight.rdf;
 
-import java.time.DayOfWeek;
-import java.time.Month;
+import static dev.hindsight.rdf.NameWords.NAMED;
+
+import dev.hindsight.rdf.DateForm.Date;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
-import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
-import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** The ways in which the dates in some files' names can be read. Each puts their years first. */
-public final class NameDates {
-  /** Follows the number that has replaced a month's name. */
-  private static final String NAMED = "§";
+/**
+ * The likely readings of some files' names. They are those of the fullest kind of date that fits
+ * all of the names. But digits that fit may still be counters or times, so each kind has two signs.
+ * With both they are dates, and with neither they are not. With one, both readings stand.
+ */
+final class NameDates {
+  private enum Verdict {
+    DATES,
+    EITHER,
+    NO_DATES;
 
-  private static final String CENTURY = "(?:19|20)";
-  private static final String YEAR = "(?<y>" + CENTURY + "\\d\\d)(?!\\d)";
-  private static final String MONTH = "(?:0[1-9]|1[0-2]|[1-9](?!\\d))";
-  private static final String DAY = "(?:0[1-9]|[12]\\d|3[01]|[1-9](?!\\d))(?!" + NAMED + ")";
-  private static final String GAP = "[-._, " + NAMED + "]";
-
-  private static final Pattern ANY_YEAR = Pattern.compile(YEAR);
-  private static final Pattern WORD = Pattern.compile("(\\d?)(\\p{Alpha}{2,})");
-  private static final Pattern ORDINAL = Pattern.compile("(?i)\\d(st|nd|rd|th)");
-
-  /** Three pairs of digits, of which the first or the last may be a year. */
-  private static final String PAIRS = "(?<!\\p{Alpha})\\d\\d(?<s>[-._])\\d\\d\\k<s>\\d\\d(?!\\d)";
-
-  private static final String YEAR_FIRST = CENTURY + "\\d\\d" + GAP + "*" + MONTH + GAP + "*" + DAY;
-
-  private static final String YEAR_LAST =
-      "(?!" + CENTURY + "\\d\\d(?<t>[-._])" + MONTH + "\\k<t>" + DAY + "(?!\\d|\\k<t>\\d))" + YEAR;
-
-  private static final List<Form> FULL =
-      Form.ofDays(YEAR_FIRST + "|" + PAIRS, GAP + "*", YEAR_LAST);
-  private static final List<Form> SHORT = Form.ofDays(YEAR_FIRST, GAP, "(?<y>[1-3]\\d)(?!\\d)");
-
-  /** A month, a week or a quarter before its year, unless it is a counter. */
-  private static final Form PERIOD =
-      Form.of(
-          YEAR_FIRST + "|" + PAIRS,
-          "(?<m>\\d\\d?(?=%s)|0[1-9]|1[0-2])(?<d>)%1$s*(?!%s)%s".formatted(GAP, YEAR_FIRST, YEAR));
-
-  /** One way to write a date with its year last. */
-  private record Form(Pattern pattern) implements UnaryOperator<String> {
-    /** The numbers after one of the {@code others} are a time or a counter. */
-    static Form of(String others, String date) {
-      return new Form(
-          Pattern.compile("(?<!\\d)(?:(?:%s)(?:\\d|%s)*+|%s)".formatted(others, GAP, date)));
-    }
-
-    static List<Form> ofDays(String others, String gap, String year) {
-      String day = "(?<d>" + DAY + ")";
-      String month = "(?<m>" + MONTH + ")";
-      // Its two gaps are alike, unless the month has a name.
-      String gaps =
-          "%%s(?=%1$s|%2$s\\d+%1$s|(?<g>%2$s)\\d\\d?\\k<g>\\d)%2$s%%s%2$s".formatted(NAMED, gap);
-      return List.of(
-          of(others, gaps.formatted(day, month) + year),
-          of(others, gaps.formatted(month, day) + year));
-    }
-
-    /** The last, since an earlier one may be a folder's. */
-    Stream<MatchResult> dateIn(String name) {
-      return dates(name).reduce((_, later) -> later).stream();
-    }
-
-    Stream<MatchResult> dates(String name) {
-      return pattern.matcher(plain(name)).results().filter(date -> date.group("y") != null);
-    }
-
-    @Override
-    public String apply(String name) {
-      return pattern
-          .matcher(plain(name))
-          .replaceAll(date -> date.group("y") == null ? "$0" : "${y}-${m}-${d}");
+    static Verdict of(boolean sign, boolean otherSign) {
+      return sign != otherSign ? EITHER : sign ? DATES : NO_DATES;
     }
   }
 
-  private NameDates() {}
+  private static final List<UnaryOperator<String>> AS_WRITTEN = List.of(name -> name);
+  private static final Pattern WINTER = Pattern.compile("(?:0[1-3]|1[0-2])" + NAMED);
 
-  /** A name without its endings. Beside a year, the words of a date go or become numbers. */
-  public static String plain(String name) {
-    String stem = Syntax.stemOf(name);
-    return ANY_YEAR.matcher(stem).find() ? WORD.matcher(stem).replaceAll(NameDates::plain) : stem;
+  private final List<String> names;
+
+  private NameDates(List<String> names) {
+    this.names = names;
   }
 
-  private static String plain(MatchResult word) {
-    if (ORDINAL.matcher(word.group()).matches()
-        || meaning(word.group(2), DayOfWeek.values()).isPresent()) {
-      return "$1";
-    }
-    String before = word.group(1).isEmpty() ? "" : "$1-";
-    return meaning(word.group(2), Month.values())
-        .map(month -> before + String.format(Locale.ROOT, "%02d", month.getValue()) + NAMED)
-        .orElse("$0");
-  }
-
-  private static <T extends Enum<T>> Optional<T> meaning(String word, T[] names) {
-    String start = word.toUpperCase(Locale.ROOT);
-    return Stream.of(names)
-        .filter(name -> start.length() >= 3 && name.name().startsWith(start))
-        .findAny();
-  }
-
-  /** Every likely reading. There is at least one. */
+  /** Of names from {@link NameWords}. There is at least one. */
   static List<UnaryOperator<String>> readings(List<String> names) {
-    List<UnaryOperator<String>> readings = new ArrayList<>(fitting(FULL, names));
-    if (!readings.isEmpty()) {
-      return readings;
-    }
-    if (!fitting(List.of(PERIOD), names).isEmpty()) {
-      return ofPeriods(names);
-    }
-    readings.add(NameDates::plain);
-    fitting(SHORT, names).stream().filter(form -> endsInYears(form, names)).forEach(readings::add);
-    return readings;
+    NameDates series = new NameDates(names);
+    return series
+        .read(DateForm.FULL, NameDates::ofFullDates, AS_WRITTEN)
+        .or(() -> series.read(List.of(DateForm.PERIOD), NameDates::ofPeriods, AS_WRITTEN))
+        .orElseGet(series::withoutLongYears);
   }
 
-  /** The forms that find the most dates. A date that all names share tells nothing. */
-  private static List<Form> fitting(List<Form> forms, List<String> names) {
-    long most = forms.stream().mapToLong(form -> datesIn(names, form)).max().orElseThrow();
-    return forms.stream().filter(form -> most > 0 && datesIn(names, form) == most).toList();
+  private List<UnaryOperator<String>> withoutLongYears() {
+    List<UnaryOperator<String>> yearless =
+        new ArrayList<>(
+            read(List.of(DateForm.NO_YEAR), this::ofDays, AS_WRITTEN).orElse(AS_WRITTEN));
+    if (names.stream().allMatch(NameDates::mayBeNearANewYear)) {
+      UnaryOperator<String> first = yearless.getFirst();
+      yearless.add(name -> first.apply(name).replaceAll("0[1-3]" + NAMED, "1$0"));
+    }
+    return read(DateForm.SHORT_YEAR, NameDates::ofShortYears, yearless).orElse(yearless);
   }
 
-  private static long datesIn(List<String> names, Form form) {
-    Map<String, Set<Integer>> countsByLayout = new HashMap<>();
-    List<List<String>> dates = new ArrayList<>();
-    for (String name : names) {
-      dates.add(form.dates(name).map(MatchResult::group).toList());
-      countsByLayout
-          .computeIfAbsent(plain(name).replaceAll("\\d", "0"), _ -> new HashSet<>())
-          .add(dates.getLast().size());
+  private static boolean mayBeNearANewYear(String name) {
+    return WINTER.matcher(name).find() && !NameWords.YEAR.matcher(name).find();
+  }
+
+  /** Empty if none of the forms fits. */
+  private Optional<List<UnaryOperator<String>>> read(
+      List<DateForm> forms,
+      Function<List<Date>, Verdict> judge,
+      List<UnaryOperator<String>> otherwise) {
+    List<Long> fits = forms.stream().map(form -> form.fit(names)).toList();
+    long best = Collections.max(fits);
+    if (best == 0) {
+      return Optional.empty();
     }
-    // If a name of the same layout has no date there, those digits are a time or a counter.
-    boolean byChance = countsByLayout.values().stream().anyMatch(counts -> counts.size() > 1);
-    return byChance || dates.stream().distinct().count() < 2
-        ? 0
-        : dates.stream().mapToLong(List::size).sum();
+    List<UnaryOperator<String>> readings = new ArrayList<>();
+    boolean areDates = false;
+    for (int at = 0; at < forms.size(); at++) {
+      DateForm form = forms.get(at);
+      Verdict verdict =
+          fits.get(at) == best ? judge.apply(form.lastDates(names)) : Verdict.NO_DATES;
+      if (verdict != Verdict.NO_DATES) {
+        readings.add(form);
+      }
+      areDates |= verdict == Verdict.DATES;
+    }
+    if (!areDates) {
+      readings.addAll(otherwise);
+    }
+    return Optional.of(readings);
+  }
+
+  /** The year may start another date, as in 01-02_2026-01-05, or be a time, as in 12-30_2005. */
+  private static Verdict ofFullDates(List<Date> dates) {
+    List<Date> asWritten = sorted(dates, name -> name);
+    List<Date> rivals = asWritten.stream().flatMap(Date::rival).toList();
+    boolean areOneTime = rivals.size() > 1 && spread(rivals, Date::dayOfYear) == 0;
+    if (rivals.size() == dates.size() && !areOneTime) {
+      boolean countUp =
+          eachStep(rivals, (last, date) -> last.day() <= date.day())
+              && eachStep(asWritten, (last, date) -> Math.abs(step(last, date, date.first())) <= 1);
+      return countUp ? Verdict.NO_DATES : Verdict.EITHER;
+    }
+    boolean unmistakable = dates.stream().anyMatch(Date::isUnmistakable);
+    boolean recent = dates.stream().allMatch(date -> Math.abs(date.number("y") - 2025) <= 15);
+    return Verdict.of(unmistakable || recent, unmistakable || areClose(dates));
   }
 
   /** A number before a year may be a counter. The reading that leaves no gaps is the one meant. */
-  private static List<UnaryOperator<String>> ofPeriods(List<String> names) {
-    if (names.stream().flatMap(PERIOD::dateIn).allMatch(date -> date.group().contains(NAMED))) {
-      return List.of(PERIOD);
-    }
-    List<UnaryOperator<String>> both = List.of(PERIOD, NameDates::plain);
-    List<UnaryOperator<String>> gapless =
-        both.stream().filter(reading -> hasNoGaps(names, reading)).toList();
-    return gapless.isEmpty() ? both : gapless;
+  private static Verdict ofPeriods(List<Date> dates) {
+    return dates.stream().allMatch(Date::isNamed)
+        ? Verdict.DATES
+        : Verdict.of(
+            haveNoGaps(sorted(dates, DateForm.PERIOD), "m"),
+            !haveNoGaps(sorted(dates, name -> name), "m"));
   }
 
-  private static boolean hasNoGaps(List<String> names, UnaryOperator<String> reading) {
-    List<MatchResult> dates =
-        names.stream()
-            .sorted(Comparator.comparing(reading, NameOrder.BY_NUMBERS))
-            .flatMap(PERIOD::dateIn)
-            .toList();
+  /** The year may come first, but the years of a series differ less than its days. */
+  private static Verdict ofShortYears(List<Date> dates) {
+    int years = spread(dates, date -> date.number("y"));
+    boolean endInYears =
+        years < spread(dates, date -> date.number("d"))
+            && (dates.getFirst().hasGaps() || areClose(dates));
+    return Verdict.of(endInYears, endInYears && dates.getFirst().isNamed() && areClose(dates));
+  }
+
+  /** A number before a month's name may be a counter, whose gaps other names may fill. */
+  private Verdict ofDays(List<Date> dates) {
+    return Verdict.of(
+        areClose(dates),
+        names.size() - dates.size() <= 1 && !haveNoGaps(sorted(dates, name -> name), "d"));
+  }
+
+  /** No further apart than they would be without their years, or as written. */
+  private static boolean areClose(List<Date> dates) {
+    return spread(dates, Date::day)
+        <= Math.min(spread(dates, Date::dayOfYear), spread(dates, Date::dayAsWritten));
+  }
+
+  private static boolean haveNoGaps(List<Date> dates, String group) {
+    return eachStep(
+        dates,
+        (last, date) ->
+            date.day() == last.day()
+                || step(last, date, group) == 1
+                || (date.number(group) == 1 && step(last, date, "y") == 1));
+  }
+
+  private static int step(Date last, Date date, String group) {
+    return date.number(group) - last.number(group);
+  }
+
+  private static boolean eachStep(List<Date> dates, BiPredicate<Date, Date> holds) {
     return IntStream.range(1, dates.size())
-        .allMatch(at -> follows(dates.get(at), dates.get(at - 1)));
+        .allMatch(at -> holds.test(dates.get(at - 1), dates.get(at)));
   }
 
-  private static boolean follows(MatchResult date, MatchResult last) {
-    return date.group().equals(last.group())
-        || number(date, "m") == number(last, "m") + 1
-        || (number(date, "m") == 1 && number(date, "y") == number(last, "y") + 1);
+  private static List<Date> sorted(List<Date> dates, UnaryOperator<String> reading) {
+    return dates.stream()
+        .sorted(Comparator.comparing(date -> reading.apply(date.name()), NameOrder.BY_NUMBERS))
+        .toList();
   }
 
-  /** The years of a series differ less than its days. */
-  private static boolean endsInYears(Form form, List<String> names) {
-    return spread(form, names, "y") < spread(form, names, "d");
-  }
-
-  private static int spread(Form form, List<String> names, String field) {
-    IntSummaryStatistics all =
-        names.stream()
-            .flatMap(form::dates)
-            .mapToInt(date -> number(date, field))
-            .summaryStatistics();
+  private static int spread(List<Date> dates, ToIntFunction<Date> measure) {
+    IntSummaryStatistics all = dates.stream().mapToInt(measure).summaryStatistics();
     return all.getMax() - all.getMin();
-  }
-
-  private static int number(MatchResult date, String field) {
-    return Integer.parseInt(date.group(field));
   }
 }

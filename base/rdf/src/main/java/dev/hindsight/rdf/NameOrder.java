@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 /** The order that the names of some patches mean. */
 public final class NameOrder {
   public static final String UNCLEAR =
-      "the names of its patches can be ordered in two ways; pad numbers with zeros and put years first, or load the files one by one";
+      "the names of its patches can be ordered in two ways; pad numbers with zeros and write dates as 2026-01-31, or load the files one by one";
 
   private static final Pattern NUMBER = Pattern.compile("0*(\\d+)");
 
@@ -52,7 +52,10 @@ public final class NameOrder {
 
   /** One for each way in which the names' dates can be read. */
   private static List<Optional<Comparator<String>>> orders(List<String> names) {
-    return NameDates.readings(names).stream().map(reading -> order(names, reading)).toList();
+    UnaryOperator<String> words = NameWords.of(names);
+    return NameDates.readings(names.stream().map(words).toList()).stream()
+        .map(reading -> order(names, name -> reading.apply(words.apply(name))))
+        .toList();
   }
 
   private static Optional<Comparator<String>> order(

@@ -38,6 +38,7 @@ public final class Patch implements AutoCloseable {
   private final Slice usualGraph;
   private final boolean deletesEverywhere;
   private final QuadRows encoded = new QuadRows();
+  final RowChecksum checksum = new RowChecksum();
 
   /** By the number of an aborted transaction's first row, that of the row after its last. */
   private final NavigableMap<Long, Long> aborted = new TreeMap<>();
@@ -95,6 +96,11 @@ public final class Patch implements AutoCloseable {
     }
   }
 
+  /** The {@link RowChecksum} of all its files. */
+  public long checksum() {
+    return checksum.value();
+  }
+
   boolean isInTransaction() {
     return begun >= 0;
   }
@@ -108,6 +114,7 @@ public final class Patch implements AutoCloseable {
     if (!committed && files.rows() > begun) {
       memory.add(ENTRY_BYTES);
       aborted.put(begun, files.rows());
+      checksum.abort();
     }
     begun = -1;
   }

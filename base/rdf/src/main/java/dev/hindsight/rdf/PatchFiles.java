@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -40,9 +41,14 @@ final class PatchFiles {
      * Its name without the words at its end, which tell no order: 7-delete may precede 7-add. A
      * single letter counts on.
      */
-    String number() {
-      return NameDates.plain(name)
-          .replaceFirst("(?<=\\d)(\\P{Alnum}\\p{Alpha}(?!\\p{Alnum}))?+\\P{Alnum}\\D*$", "$1");
+    String number(UnaryOperator<String> words) {
+      return words
+          .apply(name)
+          .replaceFirst(
+              "(?<=\\d)("
+                  + NameWords.NAMED
+                  + "?+(?:\\P{Alnum}\\p{Alpha}(?!\\p{Alnum}))?+)\\P{Alnum}\\D*$",
+              "$1");
     }
   }
 
@@ -92,9 +98,11 @@ final class PatchFiles {
     int folder = shared.lastIndexOf('/') + 1;
     Predicate<File> isNumbered = file -> file.name.substring(folder).matches("(?s).*\\d.*");
     List<File> numbered = new ArrayList<>(archived.stream().filter(isNumbered).toList());
-    Optional<Comparator<String>> order =
-        NameOrder.of(numbered.stream().map(file -> file.name).toList());
-    order.ifPresent(byName -> numbered.sort(Comparator.comparing(File::number, byName)));
+    List<String> names = numbered.stream().map(file -> file.name).toList();
+    UnaryOperator<String> words = NameWords.of(names);
+    Optional<Comparator<String>> order = NameOrder.of(names);
+    order.ifPresent(
+        byName -> numbered.sort(Comparator.comparing(file -> file.number(words), byName)));
     Iterator<File> sorted = numbered.iterator();
     archived.replaceAll(file -> isNumbered.test(file) ? sorted.next() : file);
     return order.isPresent();

@@ -46,11 +46,13 @@ final class PatchParser {
     while (bytes[at] == ' ' || bytes[at] == '\t') {
       at++;
     }
+    int end = LineParser.endOfLine(bytes, at);
     if ((bytes[at] == 'A' || bytes[at] == 'D') && " \t<".indexOf(bytes[at + 1]) >= 0) {
       deleting = bytes[at] == 'D';
+      // Parsing overwrites the line.
+      patch.checksum.add(bytes, at, end);
       return quads.parse(bytes, at + 1);
     }
-    int end = LineParser.endOfLine(bytes, at);
     if (end > at && bytes[at] != '#') {
       control(tokens(bytes, at, end), at);
     }

@@ -4,11 +4,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NameOrderTest {
   private static List<String> names(String folder, String series) {
@@ -32,6 +39,13 @@ class NameOrderTest {
         "2026-January; 2026-February; 2026-March; 2026-April",
         "30-12-2025; 02-01-2026; 15-01-2026",
         "30-12-2025_2005; 02-01-2026_1900; 02-01-2026_2001",
+        "30-05-2025-02-30; 31-05-2025-02-30; 01-06-2025-02-30",
+        "30_05_2025_18_00; 31_05_2025_09_15; 01_06_2025_18_00",
+        "30-May-2025-02-30; 31-May-2025-03-15; 01-Jun-2025-02-30",
+        "12-30-2025-02-30; 12-31-2025-02-30; 01-01-2026-02-30",
+        "30052025183000; 31052025183000; 01062025183000",
+        "300520251830; 310520251830; 010620251830",
+        "011_2026-01-05; 019_2026-01-05; 021_2026-01-05",
         "Nov2025; Dec2025; Jan2026",
         "March 2025; Dec 2025; Feb 2026",
         "30Dec2025; 5Jan2026; 12Jan2026",
@@ -56,6 +70,45 @@ class NameOrderTest {
         "112025; 122025; 012026",
         "011999; 012000; 012001",
         "11999; 12000; 21950",
+        "12-23_2025; 12-30_2025; 01-06_2026",
+        "1223_2025; 1230_2025; 0106_2026",
+        "12-29_2005; 12-31_2001",
+        "25-12-30-2005; 25-12-31-2001",
+        "25-12-30_2031; 25-12-31_2030",
+        "Wed Dec 31 13:48:00 2025; Thu Jan  1 09:00:00 2026",
+        "Wed Dec 31 13:48:00 UTC 2025; Thu Jan 1 09:00:00 UTC 2026",
+        "2025_19May; 2025_02Jun; 2026_01Jan",
+        "2025/19-May; 2025/02-Jun",
+        "3005202518; 3105202518; 0106202518",
+        "30052025183000123; 31052025183000123; 01062025183000123",
+        "site_01_30_12_2025; site_01_02_01_2026",
+        "site01_12192025; site01_12262025; site01_01022026",
+        "site01_07202025; site01_07212025",
+        "v1.2.18072025; v1.2.19072025; v1.2.20072025; v1.2.21072025",
+        "1203_19062026; 1204_20062026; 1205_21062026",
+        "trial2024_29062025; trial2024_30062025; trial2024_01072025",
+        "2025_01022005; 2025_01032001",
+        "chembl_33_27-04-2024; chembl_33_27-05-2024; chembl_33_26-06-2024",
+        "v10.6.240425; v11.0.240426",
+        "v6.7.202401; v7.1.202402",
+        "28-03-2025_27-04-2025; 27-04-2025_27-05-2025; 27-05-2025_26-06-2025",
+        "19953_delete; 19963_add; 19973_march",
+        "v2_1_20240821; v2_135_20240822",
+        "30Dec25; 02Jan26",
+        "25Dec30; 26Jan02",
+        "Apr-30; May-02; Jun-01",
+        "30Apr; 02May; 01Jun",
+        "01_Nov; 02_Dec; 03_Jan",
+        "May01_11; May05_10",
+        "2026-01-05_12-10AM; 2026-01-05_09-30AM; 2026-01-05_01-15PM",
+        "2026-01-05_pm; 2026-01-06_am; 2026-01-12_am",
+        "2026-01-05 at 01.15.21; 2026-01-05 at 11.03.20",
+        "1.9.20260101; 2.1.20260105",
+        "0101_2026-01-05; 0102_2026-03-05; 0201_2026-05-05",
+        "0131_2026_prices; 0132_2026_labels; 0201_2026_doses",
+        "30-12-2025; 2025-12-31; 02-01-2026",
+        "0deb; 0dec; 0ded; 0fea; 0feb",
+        "1701202512; 1701209999; 1702191012",
         "0-base; 30-12-2025; 02-01-2026; 15-01-2026",
         "30-12-2025/2; 30-12-2025/10; 02-01-2026/1"
       })
@@ -82,9 +135,126 @@ class NameOrderTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"01-02-2025; 02-01-2025", "01_2026; 03_2025; 07_2026", "30-12-24; 02-01-25"})
+      strings = {
+        "01-02-2025; 02-01-2025",
+        "01_2026; 03_2025; 07_2026",
+        "30-12-24; 02-01-25",
+        "301224; 020125",
+        "Dec30; Jan02",
+        "06-15_2024; 06-10_2025",
+        "23-06_2025-08-11; 01-07_2025-08-10",
+        "31-05-2025-02-10; 01-06-2025-02-09"
+      })
   void twoLikelyOrdersAreNone(String series) {
     assertTrue(NameOrder.of(names("", series)).isEmpty());
     assertFalse(NameOrder.isOpen(names("", series)));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aVersionThatIsAValidDateIsNotReordered() {
+    List<String> names = names("", "v12.6.2025; v12.7.2025; v13.1.2025");
+    NameOrder.of(names)
+        .ifPresent(order -> assertEquals(names, names.stream().sorted(order).toList()));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void theDateOfAnArchivesFolderSettlesNoDoubt() {
+    PatchFiles archive = new PatchFiles();
+    List<String> names = names("28Dec2025/", "p_08-06-2025; p_09-05-2025; p_10-05-2025");
+    names.forEach(name -> archive.begin(name + ".rdfp"));
+    assertFalse(archive.sortLast(names.size()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2025/Jan/01; 2025/Feb/01", "2025-01-05/09-30AM; 2025-01-05/02-15PM"})
+  void butItCompletesDatesThatLackAYear(String series) {
+    PatchFiles archive = new PatchFiles();
+    for (String name : names("", series).reversed()) {
+      archive.begin(name);
+      archive.nextRow();
+    }
+    assertTrue(archive.sortLast(2));
+    assertEquals(1, archive.places().applyAsLong(0));
+  }
+
+  private static final List<String> TIMES =
+      List.of(
+          "",
+          "-HH-mm",
+          "_HH_mm",
+          ".HH.mm",
+          "_HHmm",
+          "-HH-mm-ss",
+          "_HH-mm",
+          "-HH",
+          "HH",
+          "HHmm",
+          "HHmmss",
+          "HHmmssSSS",
+          "_hh-mma");
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "yyyy-MM-dd",
+        "yyyyMMdd",
+        "yyyy-MMM-dd",
+        "'v1.2.'yyyyMMdd",
+        "yyyy-DDD",
+        "yy-MM-dd"
+      })
+  void datesThatStartWithTheirYearAlwaysHaveTheirOrder(String date) {
+    assertEquals(0, refusalsOfRandomSeries(date));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dd-MM-yyyy",
+        "MM-dd-yyyy",
+        "dd_MM_yyyy",
+        "d.M.yyyy",
+        "M-d-yyyy",
+        "ddMMyyyy",
+        "MMddyyyy",
+        "MMdd_yyyy",
+        "MM-dd_yyyy",
+        "dd-MM_yyyy",
+        "ddMMMyyyy",
+        "dd-MMM-yyyy",
+        "MMM-dd-yyyy",
+        "MMMdd_yyyy",
+        "MMM d, yyyy",
+        "yyyy_ddMMM",
+        "EEE MMM d HH:mm:ss yyyy"
+      })
+  void otherDatesNeverHaveAWrongOrderAndSeldomNone(String date) {
+    assertTrue(refusalsOfRandomSeries(date) < TIMES.size() * 2);
+  }
+
+  /** Of 20 series for each form of time. A quarter of them start in December. */
+  private static int refusalsOfRandomSeries(String date) {
+    Random random = new Random(Long.getLong("seed", 1));
+    int refusals = 0;
+    for (String time : TIMES) {
+      DateTimeFormatter format = DateTimeFormatter.ofPattern(date + time, Locale.US);
+      for (int series = 0; series < 20; series++) {
+        LocalDateTime at =
+            LocalDateTime.of(
+                2025, series % 4 == 0 ? 12 : random.nextInt(1, 13), random.nextInt(1, 29), 0, 0);
+        List<String> names = new ArrayList<>();
+        while (names.size() < 4) {
+          at = at.plusDays(1).plusSeconds(random.nextInt(8 * 86_400));
+          names.add("p_" + format.format(at) + ".rdfp");
+        }
+        List<String> asText = names.stream().sorted().toList();
+        var order = NameOrder.of(asText);
+        order.ifPresent(byName -> assertEquals(names, asText.stream().sorted(byName).toList()));
+        refusals += order.isEmpty() ? 1 : 0;
+      }
+    }
+    return refusals;
   }
 }

@@ -17,6 +17,15 @@ public interface Endpoints {
             ErrorCode.ADDRESS_NOT_ALLOWED, "SERVICE may not reach <" + endpoint + ">");
       };
 
+  /** The endpoint says, before any solution, that it has left some out. */
+  final class Partial extends HindsightException {
+    public Partial(String endpoint) {
+      super(
+          ErrorCode.SERVICE_FAILED,
+          "<" + endpoint + "> failed: it cut its answer short at its own limit");
+    }
+  }
+
   /** An answer that is read as it arrives. */
   interface Solutions extends AutoCloseable {
     /** Waits, as a fiber may, for some more solutions by variable name. None means the end. */

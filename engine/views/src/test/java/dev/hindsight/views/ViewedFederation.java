@@ -44,6 +44,10 @@ final class ViewedFederation implements AutoCloseable {
 
   final TestFederation stores;
   final Views views;
+
+  /** What each look at an older version is charged. Upkeep takes such looks; a plain run none. */
+  volatile long olderVersionNanos;
+
   private final QueryEngine engine;
   private final ServingCopy copy;
   private Collection<Quad> carried = List.of();
@@ -56,10 +60,13 @@ final class ViewedFederation implements AutoCloseable {
     ServingCopy whole = stores.copy(Coverage.ALL);
 
     copy =
-        at ->
-            at.version() < stores.catalog().version() && isGivenUp(at)
-                ? ServingCopy.State.NONE
-                : whole.at(at);
+        at -> {
+          if (at.version() >= stores.catalog().version()) {
+            return whole.at(at);
+          }
+          Fiber.charge(olderVersionNanos);
+          return isGivenUp(at) ? ServingCopy.State.NONE : whole.at(at);
+        };
     views = new Views(this::runPlainly, engine, _ -> 1000, settings);
     views.jumped(stores.catalog());
     stores.listen(

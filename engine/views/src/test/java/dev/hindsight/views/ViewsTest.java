@@ -419,6 +419,7 @@ final class ViewsTest {
     String text = "SELECT (COUNT(*) AS ?n) { ?r :drug :d ; :value ?v }";
     insert(quad(0, "r", "drug", iri("d")), quad(0, "r", "value", Term.integer(0)));
     keep(text);
+    federation.olderVersionNanos = TimeUnit.MILLISECONDS.toNanos(20);
     int rounds = 40;
     int fromView = 0;
     for (int round = 0; round < rounds; round++) {
@@ -431,6 +432,7 @@ final class ViewsTest {
       federation.views.tick();
     }
     assertTrue(fromView < rounds / 2, fromView + " answers came from the view");
+    assertEquals(0, federation.metric("views_dropped_total"), "its credit ran out instead");
   }
 
   /** As after a cold start or a bulk load. */

@@ -200,9 +200,7 @@ final class Base {
         threadCount,
         () -> {
           copy.checkOpen();
-          if (!throttle.awaitRoom() || throttle.isFull()) {
-            throw new NoRoom();
-          }
+          throttle.requireRoom();
         });
   }
 

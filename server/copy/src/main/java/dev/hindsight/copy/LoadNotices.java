@@ -46,15 +46,16 @@ final class LoadNotices implements CopyHolders {
   }
 
   @Override
-  public CompletableFuture<?> expect(List<ShardBatch> load) {
+  public CompletableFuture<?> expect(List<ShardBatch> load, long mostMillis) {
     byte[] request = new Encoder().number(EXPECT).bytes(ShardBatch.encode(load)).toBytes();
-    long waitMillis =
-        Math.min(MOST_WAIT_MILLIS, LEAST_WAIT_MILLIS + StagedLoads.bytes(load) / BYTES_PER_MILLI);
+    long neededMillis = LEAST_WAIT_MILLIS + StagedLoads.bytes(load) / BYTES_PER_MILLI;
+    long waitMillis = Math.min(mostMillis, Math.min(MOST_WAIT_MILLIS, neededMillis));
     long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     return CompletableFuture.allOf(
-        gateways.stream()
-            .map(gateway -> poll(gateway, request, endNanos))
-            .toArray(CompletableFuture[]::new));
+            gateways.stream()
+                .map(gateway -> poll(gateway, request, endNanos))
+                .toArray(CompletableFuture[]::new))
+        .completeOnTimeout(null, mostMillis, TimeUnit.MILLISECONDS);
   }
 
   private CompletableFuture<?> poll(String gateway, byte[] request, long endNanos) {

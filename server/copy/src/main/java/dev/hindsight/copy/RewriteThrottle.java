@@ -69,8 +69,13 @@ final class RewriteThrottle {
     return refused;
   }
 
-  /** Whether there would be no room even if all readers had ended. */
-  boolean isFull() {
-    return tables.withoutReplaced(room::usedBytes) > room.peakBytes();
+  /**
+   * Waits for room, and throws if that fails, or if there would be no room even after all readers
+   * had ended.
+   */
+  void requireRoom() {
+    if (!awaitRoom() || tables.withoutReplaced(room::usedBytes) > room.peakBytes()) {
+      throw new NoRoom();
+    }
   }
 }

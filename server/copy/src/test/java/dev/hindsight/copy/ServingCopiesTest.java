@@ -786,7 +786,7 @@ class ServingCopiesTest {
     write(holder, List.of(), List.of(), unique(P));
     holder.awaitCovered(P, A | B);
     // One that is ready, in a store that then lags, and one that fails.
-    holder.copies.holders().expect(loaded).join();
+    holder.copies.holders().expect(loaded, Long.MAX_VALUE).join();
     cluster.refuseSegments("a");
     holder.missing(
         () -> {
@@ -795,7 +795,7 @@ class ServingCopiesTest {
         });
     WritePart missing =
         new WritePart(new byte[3], List.of(), List.of(SegmentFile.sound(1, 0, 1_000)));
-    holder.copies.holders().expect(List.of(new ShardBatch(0, missing))).join();
+    holder.copies.holders().expect(List.of(new ShardBatch(0, missing)), Long.MAX_VALUE).join();
     assertTrue(holder.copies.status().bytes() > 0);
 
     while (holder.copies.status().bytes() > 0) {

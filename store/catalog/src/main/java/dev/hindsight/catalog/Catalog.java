@@ -270,7 +270,7 @@ public final class Catalog {
                       StoreOperation.Tidy _,
                       StoreOperation.Survey _,
                       StoreOperation.Rewind _,
-                      StoreOperation.Replay _,
+                      StoreOperation.Repair _,
                       StoreOperation.Forget _,
                       Standby.Step _ ->
                       false;
@@ -465,6 +465,9 @@ public final class Catalog {
         next.announced = next.announced.without(store, load);
       } else if (operation instanceof Standby.Step step) {
         next.settings = settings.plus(Standby.SETTING, Standby.text(step.to()));
+        if (step.endsKeys() && level() >= Standby.LEVEL) {
+          next.settings = next.settings.plus(Standby.KEYS_ENDED, Long.toString(next.version));
+        }
       }
     }
     for (CommitRecord.Effect effect : record.effects()) {

@@ -131,8 +131,9 @@ public final class CommitRecordBuilder {
     return this;
   }
 
-  public CommitRecordBuilder replay(int store, long after, long through) {
-    operations.add(new StoreOperation.Replay(store, after, through));
+  public CommitRecordBuilder repair(
+      int store, StoreOperation.Repair.Kind kind, long after, long through) {
+    operations.add(new StoreOperation.Repair(store, kind, after, through));
     return this;
   }
 

@@ -137,7 +137,12 @@ public final class GraphHomes {
     return listedBytes;
   }
 
-  /** Whether this may have graphs that an earlier one had no name for. */
+  /** Whether a graph may have got a home, or another one, since an earlier state of this. */
+  public boolean hasChangedFrom(GraphHomes earlier) {
+    return listed != earlier.listed || (claims != earlier.claims && !claims.equals(earlier.claims));
+  }
+
+  /** Whether this may have graphs that an earlier one had no name for. A moved name is none. */
   public boolean hasGrownFrom(GraphHomes earlier) {
     return this != earlier
         && (listed.size() > earlier.listed.size() || !claims.equals(earlier.claims));
@@ -277,7 +282,7 @@ public final class GraphHomes {
             StoreOperation.RelyOnHomes _,
             StoreOperation.RelyOnDrop _,
             StoreOperation.Rewind _,
-            StoreOperation.Replay _,
+            StoreOperation.Repair _,
             StoreOperation.Announce _,
             StoreOperation.Adopt _,
             StoreOperation.Forget _,

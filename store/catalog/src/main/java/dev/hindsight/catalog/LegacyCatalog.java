@@ -34,7 +34,7 @@ public final class LegacyCatalog {
       case GraphHomes.Claim claim -> Term.string(claim.prefix().toString());
       case Standby.Step _,
           StoreOperation.Rewind _,
-          StoreOperation.Replay _,
+          StoreOperation.Repair _,
           StoreOperation.Announce _,
           StoreOperation.Adopt _,
           StoreOperation.Forget _ ->

@@ -22,6 +22,9 @@ public record Standby(boolean following, long era, long version, long keysThroug
   public static final long NOTHING = -1;
   public static final String SETTING = "standby/v1";
 
+  /** From level 2, the cluster's own version at the last step that {@link Step#endsKeys}. */
+  static final String KEYS_ENDED = SETTING + "/keys-ended";
+
   /** The level from which a standby may lose a store, and a promoted cluster may be retired. */
   public static final int LEVEL = 2;
 
@@ -47,6 +50,14 @@ public record Standby(boolean following, long era, long version, long keysThroug
    * @param from null for a cluster that has never been a standby
    */
   public record Step(@Nullable Standby from, Standby to) implements StoreOperation {
+    /** Whether it leaves a history that the primary may have lost, and with it all keys. */
+    public boolean endsKeys() {
+      return from != null
+          && from.version != to.version
+          && to.keysThrough == NOTHING
+          && !to.isRetired();
+    }
+
     /** It is of no store, and the first is never dropped. */
     @Override
     public int store() {
@@ -57,6 +68,11 @@ public record Standby(boolean following, long era, long version, long keysThroug
   /** Null for a cluster that has never been one. */
   public static @Nullable Standby of(Catalog catalog) {
     return parse(catalog.settings().getOrDefault(SETTING, ""));
+  }
+
+  /** The last version at which a cluster gave up all its idempotency keys, or 0. */
+  public static long keysEnded(Catalog catalog) {
+    return Long.parseLong(catalog.settings().getOrDefault(KEYS_ENDED, "0"));
   }
 
   public static boolean isFollowing(Catalog catalog) {

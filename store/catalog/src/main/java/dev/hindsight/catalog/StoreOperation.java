@@ -17,7 +17,7 @@ public sealed interface StoreOperation
         StoreOperation.RelyOnHomes,
         StoreOperation.RelyOnDrop,
         StoreOperation.Rewind,
-        StoreOperation.Replay,
+        StoreOperation.Repair,
         StoreOperation.Forget,
         StoreOperation.Announce,
         StoreOperation.Adopt {
@@ -58,8 +58,19 @@ public sealed interface StoreOperation
     public static final int LEVEL = 2;
   }
 
-  /** Its writes after one version, through another, are made again. From {@link Rewind#LEVEL}. */
-  record Replay(int store, long after, long through) implements StoreOperation {}
+  /**
+   * It gets a patch that undoes the write of one version, and that was worked out from the writes
+   * through another. From {@link Rewind#LEVEL}.
+   */
+  record Repair(int store, Kind kind, long after, long through) implements StoreOperation {
+    /** What the patch is. */
+    public enum Kind {
+      REPLAY,
+      /** A replay whose rows are not as they were printed. */
+      AMENDED_REPLAY,
+      UNDELETE
+    }
+  }
 
   /**
    * It has no quad of these predicates, so the catalog drops what it knew of them. From level 2.
@@ -77,7 +88,15 @@ public sealed interface StoreOperation
     out.number(operation.store());
     return switch (operation) {
       case Forget forget -> out.number(8).list(forget.predicates(), Encoder::term);
-      case Replay replay -> out.number(12).number(replay.after).number(replay.through);
+      case Repair repair -> {
+        int tag =
+            switch (repair.kind) {
+              case REPLAY -> 12;
+              case AMENDED_REPLAY -> 13;
+              case UNDELETE -> 14;
+            };
+        yield out.number(tag).number(repair.after).number(repair.through);
+      }
       case Announce announce ->
           out.number(16).fixed(announce.load).list(announce.graphs, Encoder::term);
       case Adopt adopt -> out.number(17).fixed(adopt.load).number(adopt.graphs);
@@ -106,7 +125,9 @@ public sealed interface StoreOperation
           new Standby.Step(Standby.parse(in.string()), requireNonNull(Standby.parse(in.string())));
       case 7 -> new Rewind(store, in.number(), in.bool());
       case 8 -> new Forget(store, in.list(Decoder::term));
-      case 12 -> new Replay(store, in.number(), in.number());
+      case 12 -> new Repair(store, Repair.Kind.REPLAY, in.number(), in.number());
+      case 13 -> new Repair(store, Repair.Kind.AMENDED_REPLAY, in.number(), in.number());
+      case 14 -> new Repair(store, Repair.Kind.UNDELETE, in.number(), in.number());
       case 16 -> new Announce(store, in.fixed(), in.list(Decoder::term));
       case 17 -> new Adopt(store, in.fixed(), in.natural());
       default -> throw Decoder.malformed("unknown operation on a store");

@@ -6,11 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
+import dev.hindsight.catalog.CommitRecord.GraphHome;
 import dev.hindsight.catalog.GraphHomes.Claim;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -20,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GraphHomesTest {
   private static final Catalog EMPTY =
@@ -52,6 +56,29 @@ class GraphHomesTest {
     return homes.proposals(coming).stream()
         .map(claim -> claim.prefix().toString())
         .collect(Collectors.toSet());
+  }
+
+  /** Queries wait for this step. Its work is told by what it allocates, which needs no clock. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aWideLoadsNamesAreListedWithAboutTheWorkOfAHashTable() {
+    List<GraphHome> graphs =
+        IntStream.range(0, 120_000)
+            .mapToObj(i -> new GraphHome(Term.iri("urn:graph:" + i), 0))
+            .toList();
+    CommitRecord load = record(new CommitRecordBuilder(), 0);
+    long start = allocatedBytes();
+    Map<Term, Integer> plain =
+        graphs.stream().collect(Collectors.toMap(GraphHome::graph, GraphHome::store));
+    long between = allocatedBytes();
+    GraphHomes homes = GraphHomes.EMPTY.after(load, graphs, EMPTY.layout());
+    long times = (allocatedBytes() - between) / (between - start);
+    assertEquals(plain.size(), homes.listed().size());
+    assertTrue(times < 3, times + " times the work");
+  }
+
+  private static long allocatedBytes() {
+    return ((ThreadMXBean) ManagementFactory.getThreadMXBean()).getCurrentThreadAllocatedBytes();
   }
 
   @Test

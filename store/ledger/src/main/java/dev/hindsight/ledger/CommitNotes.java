@@ -33,7 +33,11 @@ public record CommitNotes(long through, List<Time> times, List<HomeChange> homes
       /** It has been taken back to the version that is the name. From level 2 on. */
       REVERTED,
       /** Its writes in the span that is the name have been made again. From level 2 on. */
-      REPLAYED
+      REPLAYED,
+      /** The same by a patch that was edited. From level 2 on. */
+      AMENDED,
+      /** It has got back what the write just before that span deleted. From level 2 on. */
+      UNDELETED
     }
 
     public void encode(Encoder out) {

@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
@@ -12,6 +14,8 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.keeper.AsideLogs;
 import dev.hindsight.ledger.keeper.Fence;
+import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.Survey;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
@@ -142,9 +146,12 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
 
   /** Whether a keeper has fenced it for an entry that no salvage has dealt with. */
   boolean hasOpenFence() {
-    return remains.values().stream()
-        .flatMap(node -> node.fencesOf(name))
-        .anyMatch(
+    return remains.values().stream().flatMap(this::openFences).findAny().isPresent();
+  }
+
+  private Stream<Fence> openFences(Remains node) {
+    return node.fencesOf(name)
+        .filter(
             fence ->
                 !present.lineage().contains(fence.lost())
                     && salvagedLogs().stream().noneMatch(log -> log.contains(fence.lost())));
@@ -157,6 +164,32 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
         || keepersIn(present).stream()
             .flatMap(node -> Stream.ofNullable(remains.get(node)))
             .anyMatch(node -> node.notes().ancestry().name() != present.catalog().history().name());
+  }
+
+  /**
+   * Whether a keeper has a lost log that it had not set aside when it was listed. Its replica may
+   * have fenced the store first. It blocks.
+   */
+  boolean missesALostLog(Network network) {
+    return Fiber.await(
+            LogOwner.askAll(
+                network,
+                keepersIn(present).stream().filter(remains::containsKey).map(LogOwner::keeper),
+                Survey.LOOK.encode(),
+                LISTING_MILLIS,
+                Report::decode))
+        .entrySet()
+        .stream()
+        .anyMatch(
+            each -> missesALostLog(requireNonNull(remains.get(each.getKey())), each.getValue()));
+  }
+
+  private boolean missesALostLog(Remains listed, Report keeper) {
+    return !listed.notes().fences().containsAll(keeper.notes().fences())
+        || keeper.hasLog(
+            log ->
+                log.last().era() != present.lineage().last().era()
+                    && !present.lineage().contains(log.lastSettled()));
   }
 
   static List<String> keepersIn(Branch branch) {
@@ -223,6 +256,39 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
                                     && replica.lastCommit() > 0));
   }
 
+  /**
+   * Whether a folder has followed another branch than this one. It is for the versions that two
+   * branches of one history have both given out, of which a folder's note tells nothing.
+   */
+  boolean isOfAnotherBranch(FoundReplica folder, Branch branch) {
+    long last = branch.lastCommit(folder.shard());
+    return keptAnotherBranch(folder, branch)
+        || (folder.lastCommit() != last && endsWithThePresent(folder))
+        || (folder.lastCommit() != last
+            && replicas().stream()
+                .anyMatch(
+                    other ->
+                        other.isOf(branch.layout(), folder.shard())
+                            && other.lastCommit() == last
+                            && !keptAnotherBranch(other, branch)));
+  }
+
+  private boolean endsWithThePresent(FoundReplica folder) {
+    return !folder.setAside()
+        && folder.isOf(present.layout(), folder.shard())
+        && folder.shard() < present.layout().shards().size()
+        && folder.lastCommit() == present.lastCommit(folder.shard());
+  }
+
+  /** The same by the word of its node's keeper, if that keeps the store. */
+  private boolean keptAnotherBranch(FoundReplica folder, Branch branch) {
+    String node = folder.files().node();
+    List<Fence> fences = openFences(requireNonNull(remains.get(node))).toList();
+    return fences.isEmpty()
+        ? branch != present && !folder.setAside() && keepersIn(present).contains(node)
+        : fences.stream().noneMatch(fence -> branch.lineage().contains(fence.lost()));
+  }
+
   List<FoundReplica> replicas() {
     return remains.values().stream().flatMap(node -> node.shards().stream()).toList();
   }
@@ -232,14 +298,18 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
    * although no forced start has left them behind.
    */
   List<FoundReplica> setAsideInThisHistory() {
+    return foldersOfThisHistory().filter(FoundReplica::setAside).toList();
+  }
+
+  /** The same, whether set aside or not. */
+  Stream<FoundReplica> foldersOfThisHistory() {
     return replicas().stream()
-        .filter(replica -> replica.setAside() && replica.lastCommit() > 0)
+        .filter(replica -> replica.lastCommit() > 0)
         .filter(
             replica ->
                 replica.provenance() != null
                     && replica.provenance().history() == present.catalog().history().name())
-        .filter(this::hasHeirs)
-        .toList();
+        .filter(this::hasHeirs);
   }
 
   private boolean hasHeirs(FoundReplica replica) {

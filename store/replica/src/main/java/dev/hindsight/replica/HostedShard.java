@@ -219,6 +219,7 @@ final class HostedShard {
     // The parts of a split shard have gone on from its last commit.
     boolean diverged =
         (ahead && isOwn && placed.retired() && !placed.isDropped())
+            || (ahead && LostCommits.skip(folders.of(shard).links(), granted.lastCommit()))
             || hasDiverged(placed, history, isOwn);
     // Only a cold start can lose a commit. Without one, some file is not this folder's own.
     boolean mayHaveLost = history.eras().size() > 1;

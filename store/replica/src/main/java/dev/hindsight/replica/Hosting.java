@@ -90,6 +90,16 @@ final class Hosting implements AutoCloseable {
     return shard >= 0 && shard < known.length ? known[shard] : null;
   }
 
+  /** Whether a shard was split or dropped, and is no longer here to be read. */
+  boolean hasLetGo(int shard) {
+    Layout layout = followed;
+    return get(shard) == null
+        && layout != null
+        && shard >= 0
+        && shard < layout.shards().size()
+        && layout.shard(shard).retired();
+  }
+
   /** Of the shards that it hosts, and perhaps of some that it has stopped. Not to be changed. */
   int[] ids() {
     return ids;

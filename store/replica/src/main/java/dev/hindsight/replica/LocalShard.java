@@ -15,6 +15,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.BulkMark;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
+import dev.hindsight.writer.protocol.Timers;
 import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -73,7 +74,9 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     Folders.delete(folder.resolve("readings"));
     past = new RetainedHistory(folder, shard, history, peers, this::applied, threads);
     data = new DataFolders(folder, shard, failure::complete, past.changes::save);
-    readings = new PastReadings(folder.resolve("readings"), shard, data, past.kept);
+    readings =
+        new PastReadings(
+            folder.resolve("readings"), shard, data, past.kept, Timers.SYSTEM::nowMillis);
     try {
       log = new StagingLog(folder.resolve(StagingLog.FOLDER), this::replay);
     } catch (IOException | RuntimeException cause) {

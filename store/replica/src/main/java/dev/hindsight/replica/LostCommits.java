@@ -39,6 +39,11 @@ record LostCommits(Shard shard, History history, List<Link> own) {
             });
   }
 
+  /** Whether a folder's commits pass over one of the ledger's, so that it is not merely ahead. */
+  static boolean skip(List<Link> own, long commit) {
+    return own.stream().anyMatch(link -> link.previous() < commit && commit < link.version());
+  }
+
   /** Compares them with those that the ledger still lists, from the first that it has. */
   boolean differFrom(ShardCommits known) {
     if (known.links().isEmpty()) {

@@ -11,12 +11,13 @@ import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,21 +30,29 @@ final class PastReadings implements AutoCloseable {
   private static final long RETRY_NANOS = 200_000_000;
   private static final long IDLE_MILLIS = 120_000;
 
+  /**
+   * A rollback asks for page after page, and says nothing if it is cancelled. A reading that is
+   * idle for this long gives way to another, whose rollback waits twice as long.
+   */
+  private static final long ABANDONED_MILLIS = 5_000;
+
   private final Path folder;
   private final Shard shard;
   private final DataFolders data;
   private final KeptStates kept;
+  private final LongSupplier millis;
 
   /** Those that wait to be asked again. Whoever removes one owns it. */
   private final Map<Long, Reading> waiting = new ConcurrentHashMap<>();
 
   private volatile boolean closed;
 
-  PastReadings(Path folder, Shard shard, DataFolders data, KeptStates kept) {
+  PastReadings(Path folder, Shard shard, DataFolders data, KeptStates kept, LongSupplier millis) {
     this.folder = folder;
     this.shard = shard;
     this.data = data;
     this.kept = kept;
+    this.millis = millis;
   }
 
   byte[] read(ReplicaRequest.ReadKept request) throws IOException {
@@ -61,7 +70,7 @@ final class PastReadings implements AutoCloseable {
       return new Encoder(page.length + 8).bool(more).bytes(page).toBytes();
     } finally {
       if (more) {
-        reading.lapsesMillis = Timers.SYSTEM.nowMillis() + IDLE_MILLIS;
+        reading.usedMillis = millis.getAsLong();
         waiting.put(request.reading(), reading);
       } else {
         reading.close();
@@ -70,6 +79,8 @@ final class PastReadings implements AutoCloseable {
   }
 
   private Reading open(ReplicaRequest.ReadKept request) throws IOException {
+    closeUnusedSince(
+        millis.getAsLong() - ABANDONED_MILLIS, Math.max(0, waiting.size() + 1 - MOST_OPEN));
     if (waiting.size() >= MOST_OPEN) {
       throw new HindsightException(ErrorCode.OVERLOADED, "too many rollbacks are under way");
     }
@@ -104,10 +115,10 @@ final class PastReadings implements AutoCloseable {
 
   /** Waits while the node writes other large extracts. Null for no quads. */
   private @Nullable Path extract(StoredView view, Path into) throws IOException {
-    long endMillis = Timers.SYSTEM.nowMillis() + ReplicaRequest.ReadKept.PATIENCE_MILLIS;
+    long endMillis = millis.getAsLong() + ReplicaRequest.ReadKept.PATIENCE_MILLIS;
     Runnable check =
         () -> {
-          if (closed || Timers.SYSTEM.nowMillis() > endMillis) {
+          if (closed || millis.getAsLong() > endMillis) {
             throw new HindsightException(
                 ErrorCode.NOT_READY, "a kept version was not read in time");
           }
@@ -127,14 +138,21 @@ final class PastReadings implements AutoCloseable {
 
   /** Closes the readings that nobody has asked about for long. */
   void expire() throws IOException {
-    closeUntil(Timers.SYSTEM.nowMillis());
+    closeUnusedSince(millis.getAsLong() - IDLE_MILLIS, Integer.MAX_VALUE);
   }
 
-  private void closeUntil(long millis) throws IOException {
-    for (Map.Entry<Long, Reading> each : Map.copyOf(waiting).entrySet()) {
-      if (each.getValue().lapsesMillis <= millis
-          && waiting.remove(each.getKey(), each.getValue())) {
-        each.getValue().close();
+  /** Closes up to so many, the longest unused first. */
+  private void closeUnusedSince(long since, int most) throws IOException {
+    record Unused(long id, Reading reading, long millis) {}
+    for (Unused each :
+        waiting.entrySet().stream()
+            .map(it -> new Unused(it.getKey(), it.getValue(), it.getValue().usedMillis))
+            .filter(it -> it.millis <= since)
+            .sorted(Comparator.comparingLong(Unused::millis))
+            .limit(most)
+            .toList()) {
+      if (waiting.remove(each.id, each.reading)) {
+        each.reading.close();
       }
     }
   }
@@ -142,13 +160,13 @@ final class PastReadings implements AutoCloseable {
   @Override
   public void close() throws IOException {
     closed = true;
-    closeUntil(Long.MAX_VALUE);
+    closeUnusedSince(Long.MAX_VALUE, Integer.MAX_VALUE);
   }
 
   private static final class Reading {
     final @Nullable Path file;
     private final Path folder;
-    volatile long lapsesMillis;
+    volatile long usedMillis;
 
     Reading(@Nullable Path file, Path folder) {
       this.file = file;

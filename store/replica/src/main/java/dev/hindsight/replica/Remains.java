@@ -123,6 +123,10 @@ record Remains(Notes notes, List<Listing> logs, List<FoundReplica> shards) {
               || branch.hasRunAs(provenance.history(), lastShared));
     }
 
+    FoundReplica asSetAside() {
+      return new FoundReplica(shard, provenance, true, data, flushedVersion, lastCommit, files);
+    }
+
     void encode(Encoder out) {
       out.number(shard).bool(provenance != null);
       if (provenance != null) {

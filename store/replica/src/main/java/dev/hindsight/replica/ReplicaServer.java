@@ -206,6 +206,9 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
   public CompletableFuture<StoredView> open(
       int shard, long history, long version, long lastCommit) {
     try {
+      if (hosting.hasLetGo(shard)) {
+        throw new HindsightException(ErrorCode.VERSION_GONE, "version " + version + " is gone");
+      }
       HostedShard.Life life = lifeOf(shard);
       life.replica().require(history);
       life.replica().noteRead();

@@ -33,6 +33,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -65,6 +66,10 @@ public final class Salvage {
     public boolean needsChoice() {
       return !torn.isEmpty() || !undone.isEmpty() || !renamed.isEmpty();
     }
+  }
+
+  private interface Step<T> {
+    T on(FencedStore found) throws IOException;
   }
 
   private final Network network;
@@ -105,23 +110,25 @@ public final class Salvage {
     this.name = name;
     this.folder = folder;
     survey = () -> FencedStore.survey(network, ledger, members, nodes, name);
-    fenced = settled(survey);
+    fenced = settled();
   }
 
-  private static FencedStore settled(Supplier<FencedStore> survey) {
+  private FencedStore settled() {
     long endMillis = Timers.SYSTEM.nowMillis() + SETTLING_MILLIS;
     FencedStore found = survey.get();
-    for (; found.isUnsettled(); found = survey.get()) {
-      if (Timers.SYSTEM.nowMillis() > endMillis) {
-        throw new HindsightException(
-            ErrorCode.STORE_UNREACHABLE,
-            found.isWaived()
-                ? found.present().catalog().outages().explain(requireNonNull(found.store()))
-                : "the replicas of store "
-                    + found.name()
-                    + " have yet to get the ledger's log; try again");
-      }
+    while (Timers.SYSTEM.nowMillis() < endMillis
+        && (found.isUnsettled() || found.missesALostLog(network))) {
       Fiber.sleepNanos(FencedStore.REST_NANOS);
+      found = survey.get();
+    }
+    if (found.isUnsettled()) {
+      throw new HindsightException(
+          ErrorCode.STORE_UNREACHABLE,
+          found.isWaived()
+              ? found.present().catalog().outages().explain(requireNonNull(found.store()))
+              : "the replicas of store "
+                  + found.name()
+                  + " have yet to get the ledger's log; try again");
     }
     if (found.store() == null && !found.hasOpenFence()) {
       throw new HindsightException(
@@ -141,16 +148,37 @@ public final class Salvage {
 
   /** Writes the store to the folder as its own branch had it. It changes nothing in the cluster. */
   public Findings export() throws IOException {
-    try {
-      return exportAsSurveyed();
-    } catch (HindsightException failure) {
-      if (failure.code() != ErrorCode.NOT_READY) {
-        throw failure;
+    return reading(
+        found -> {
+          fenced = found;
+          return exportAsSurveyed();
+        },
+        _ -> settled());
+  }
+
+  /**
+   * Reads the nodes' files, and lists them anew if one has gone. A replica changes its files until
+   * it hears of the fence, and one that has just come back may set its folder aside.
+   */
+  private <T> T reading(Step<T> reader, Step<FencedStore> relist) throws IOException {
+    long endMillis = Long.MAX_VALUE;
+    for (FencedStore found = fenced; ; found = relist.on(found)) {
+      try {
+        return reader.on(found);
+      } catch (HindsightException failure) {
+        if (failure.code() != ErrorCode.NOT_READY || Timers.SYSTEM.nowMillis() > endMillis) {
+          throw failure;
+        }
       }
-      // A node that has just come back may have set a folder aside since it was listed.
-      fenced = settled(survey);
-      return exportAsSurveyed();
+      endMillis = Math.min(endMillis, Timers.SYSTEM.nowMillis() + SETTLING_MILLIS);
+      Fiber.sleepNanos(FencedStore.REST_NANOS);
     }
+  }
+
+  private FencedStore withLateFolders(FencedStore found) throws IOException {
+    return lost.isEmpty()
+        ? LateFolders.withoutDiverged(found, network, folder.resolve("scratch"))
+        : found;
   }
 
   private Findings exportAsSurveyed() throws IOException {
@@ -169,6 +197,7 @@ public final class Salvage {
     Path scratch = Folders.create(folder).resolve("scratch");
     Branch present = fenced.present();
     lost = fenced.lostBranches(network, scratch);
+    fenced = withLateFolders(fenced);
     List<Branch> branches = lost.isEmpty() ? List.of(present) : lost;
     Branch own = branches.getLast();
     List<String> losses = new ArrayList<>(doubtsAbout(own));
@@ -252,14 +281,19 @@ public final class Salvage {
     long wholeThrough = Long.MAX_VALUE;
     boolean anyCommit = false;
     for (Shard shard : exportedShards) {
-      ShardReplay.Result result =
-          new ShardReplay(network, own, shard, fenced, scratch).exportTo(folder, Long.MAX_VALUE);
+      ShardReplay replay = new ShardReplay(network, own, shard, fenced, scratch);
+      ShardReplay.Result result = replay.exportTo(folder, Long.MAX_VALUE);
       result.segment().ifPresent(file -> segments.add(String.valueOf(file.getFileName())));
       String which = name + "/" + exportedShards.indexOf(shard);
       long last = own.lastCommit(shard.id());
       anyCommit |= result.reached() > 0;
       wholeThrough =
           result.reached() < last ? Math.min(wholeThrough, result.reached()) : wholeThrough;
+      if (replay.isDisputed()) {
+        losses.add(
+            "the replicas of %s have different writes, and no log tells which belong to this branch"
+                .formatted(which));
+      }
       if (!own.includes(result.reached())) {
         losses.add(
             "%s has writes up to version %d that no log describes, and they may be parts of larger ones"
@@ -310,10 +344,23 @@ public final class Salvage {
    */
   public SavedWrites save(boolean forLoad) throws IOException {
     SavedWrites writes = saved.get(forLoad);
-    if (writes != null) {
-      return writes;
+    if (writes == null) {
+      writes = reading(found -> saveFrom(found, forLoad), this::listedAnew);
+      saved.put(forLoad, writes);
     }
-    writes = new SavedWrites(network, fenced, folder.resolve("patches"), patchFolder());
+    return writes;
+  }
+
+  /** A node that is silent now stays listed, so that its writes are not passed over. */
+  private FencedStore listedAnew(FencedStore before) throws IOException {
+    Map<String, Remains> remains = new TreeMap<>(before.remains());
+    remains.putAll(survey.get().remains());
+    return withLateFolders(new FencedStore(name, before.present(), remains));
+  }
+
+  private SavedWrites saveFrom(FencedStore listed, boolean forLoad) throws IOException {
+    FencedStore found = forLoad || !lost.isEmpty() ? listed : LateFolders.withoutAhead(listed);
+    SavedWrites writes = new SavedWrites(network, found, folder.resolve("patches"), patchFolder());
     Branch staying = forLoad && !lost.isEmpty() ? lost.getLast() : fenced.present();
     for (Branch branch : Stream.concat(lost.stream(), Stream.of(fenced.present())).toList()) {
       if (branch != staying) {
@@ -321,10 +368,9 @@ public final class Salvage {
       }
     }
     for (Remains.FoundReplica late :
-        lost.isEmpty() ? fenced.setAsideInThisHistory() : List.<Remains.FoundReplica>of()) {
+        lost.isEmpty() ? found.setAsideInThisHistory() : List.<Remains.FoundReplica>of()) {
       writes.save(late);
     }
-    saved.put(forLoad, writes);
     return writes;
   }
 
@@ -342,7 +388,7 @@ public final class Salvage {
           ledger.amend(
               new LayoutChange.AddStore(
                   name, exportedShards.stream().map(Shard::voters).toList())));
-      fenced = settled(survey);
+      fenced = settled();
     }
     if (fenced.fencing() != Keeping.Fencing.SALVAGING || fenced.hasOpenFence()) {
       decide(export, true);

@@ -151,7 +151,7 @@ public final class SavedWrites {
           ShardReplay.exact(network, branch, shard, fenced, work.resolve("replay"), shared);
       ShardReplay.Result result = replay.exportTo(work, version);
       result.segment().ifPresent(segments::add);
-      whole &= replay.isLastThrough(result.reached(), version);
+      whole &= replay.isLastThrough(result.reached(), version) && !replay.isDisputed();
     }
     return new Content(segments, whole);
   }

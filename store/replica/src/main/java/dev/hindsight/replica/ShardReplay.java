@@ -23,11 +23,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,7 @@ final class ShardReplay {
   /** Whether a folder's commits count even if the branch lacks them, since their log is gone. */
   private final boolean trustsFolders;
 
+  private final FencedStore found;
   private final boolean readsBranch;
   private final long lastShared;
 
@@ -64,6 +67,11 @@ final class ShardReplay {
 
   private final Map<Long, Link> links = new HashMap<>();
   private final Map<WriteId, WritePart> batches = new HashMap<>();
+
+  /** The folders whose logs show that they have followed the present branch instead of this one. */
+  private final Set<FoundReplica> ofThePresent = new HashSet<>();
+
+  private boolean disputed;
 
   /** One for the export. If no log was left behind, the folders' own commits stand in for it. */
   ShardReplay(Network network, Branch branch, Shard shard, FencedStore found, Path scratch) {
@@ -113,6 +121,7 @@ final class ShardReplay {
     readsBranch = only == null;
     this.network = network;
     this.branch = branch;
+    this.found = found;
     this.shard = shard;
     this.trustsFolders = trustsFolders;
     storeIsGone =
@@ -167,6 +176,11 @@ final class ShardReplay {
             link -> link.version() == version && link.equals(other.links.get(link.previous())));
   }
 
+  /** After an export: whether folders differ in a commit, and no log tells which is right. */
+  boolean isDisputed() {
+    return disputed;
+  }
+
   /** Applies no commit after a version. */
   Result exportTo(Path folder, long version) throws IOException {
     if (storeIsGone) {
@@ -219,7 +233,24 @@ final class ShardReplay {
   private boolean counts(FoundReplica replica, long commit) {
     return trustsFolders
         || (replica.agreesWith(branch, commit, lastShared)
-            && commit <= branch.lastCommit(replica.shard()));
+            && commit <= branch.lastCommit(replica.shard())
+            && !isAnotherBranchs(replica, commit));
+  }
+
+  /** Within one history, the present branch has given out the versions of a lost one again. */
+  private boolean isAnotherBranchs(FoundReplica replica, long commit) {
+    return commit > lastShared
+        && replica.agreesWith(found.present(), commit, lastShared)
+        && (ofThePresent.contains(replica) || found.isOfAnotherBranch(replica, branch));
+  }
+
+  private boolean isOnlyThePresents(Link link) {
+    return link.version() > lastShared && lists(found.present(), link) && !lists(branch, link);
+  }
+
+  private boolean lists(Branch log, Link link) {
+    return ancestors.stream()
+        .anyMatch(each -> link.equals(log.linksOf(each.id()).get(link.previous())));
   }
 
   private void learn(Link link, @Nullable WritePart batch) {
@@ -240,14 +271,18 @@ final class ShardReplay {
         entry -> {
           if (entry instanceof LogEntry.Staged(WriteId id, WritePart batch)) {
             batches.put(id, batch);
-          } else if (entry instanceof LogEntry.Applied(Commit commit)
-              && counts(replica, commit.link().version())) {
+          } else if (entry instanceof LogEntry.Applied(Commit commit)) {
             commits.add(commit);
           }
         });
+    if (commits.stream().map(Commit::link).anyMatch(this::isOnlyThePresents)) {
+      ofThePresent.add(replica);
+    }
+    commits.removeIf(commit -> !counts(replica, commit.link().version()));
     for (Commit commit : commits) {
-      if (!trustsFolders
-          && !links.getOrDefault(commit.link().previous(), commit.link()).equals(commit.link())) {
+      Link known = links.getOrDefault(commit.link().previous(), commit.link());
+      if (!trustsFolders && !known.equals(commit.link())) {
+        disputed |= !lists(branch, known);
         return false;
       }
       learn(commit.link(), commit.batch());

@@ -28,6 +28,7 @@ import dev.hindsight.writer.Write;
 import dev.hindsight.writer.Writer;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -194,6 +195,27 @@ final class KeptCluster implements AutoCloseable {
     for (String name : names) {
       Folders.delete(folder.resolve(name));
     }
+  }
+
+  /** For nodes that are stopped. */
+  void copyTo(Path copies, String... names) throws IOException {
+    for (String node : names) {
+      try (Stream<Path> files = Files.walk(folder.resolve(node))) {
+        for (Path file : files.toList()) {
+          Files.copy(file, copies.resolve(folder.relativize(file)));
+        }
+      }
+    }
+  }
+
+  /** Starts stopped nodes on their copies. */
+  void putBack(Path copies, String... names) throws IOException {
+    wipe(names);
+    for (String node : names) {
+      Files.move(copies.resolve(node), folder.resolve(node));
+    }
+    restartClient();
+    start(names);
   }
 
   /** Of the last entry that the ledger has committed. */

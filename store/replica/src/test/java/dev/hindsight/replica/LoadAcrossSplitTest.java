@@ -23,7 +23,6 @@ import dev.hindsight.writer.Committer;
 import dev.hindsight.writer.CopyHolders;
 import dev.hindsight.writer.Inlet;
 import dev.hindsight.writer.Write;
-import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -191,11 +190,6 @@ class LoadAcrossSplitTest {
               lostMillis.addAndGet(millisEach);
             }
             return true;
-          }
-
-          @Override
-          public CompletableFuture<?> expect(List<ShardBatch> load) {
-            return CompletableFuture.completedFuture(null);
           }
         };
     return new Committer(cluster.networks.start("other"), cluster.ledger, upsetting, timers, 1);

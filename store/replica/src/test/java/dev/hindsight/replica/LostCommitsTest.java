@@ -49,13 +49,7 @@ class LostCommitsTest {
     cluster = new KeptCluster(folder, LAYOUT);
     written.addAll(write());
     cluster.stop(PUT_BACK);
-    for (String node : PUT_BACK) {
-      try (Stream<Path> files = Files.walk(folder.resolve(node))) {
-        for (Path file : files.toList()) {
-          Files.copy(file, copies.resolve(folder.relativize(file)));
-        }
-      }
-    }
+    cluster.copyTo(copies, PUT_BACK);
     cluster.start(PUT_BACK);
     cluster.awaitReady();
     cluster.stop("c");
@@ -66,12 +60,7 @@ class LostCommitsTest {
     cluster.ledgerOf.get("d").snapshot().join();
     cluster.networks.isolate("d");
     cluster.stop(LEDGER, "a", "b");
-    cluster.wipe(PUT_BACK);
-    for (String node : PUT_BACK) {
-      Files.move(copies.resolve(node), folder.resolve(node));
-    }
-    cluster.restartClient();
-    cluster.start(PUT_BACK);
+    cluster.putBack(copies, PUT_BACK);
     // One more era, or the promise of d might end the present one.
     cluster.catalog();
     cluster.stop(LEDGER);
@@ -184,6 +173,22 @@ class LostCommitsTest {
     bringBack(Return.RESTARTED);
 
     assertIsSavedAsAPatch();
+  }
+
+  /** Replicas go on with their files until they hear of the fence. */
+  @Test
+  void itsWritesAreSavedThoughFilesMoveAfterTheExport() throws IOException {
+    while (cluster.catalog().lastCommit(1) <= lostVersion) {
+      written.addAll(write());
+    }
+    bringBack(Return.RESTARTED);
+    Path aside = folder.resolve("d/aside/shard-1.1");
+    await(() -> Files.exists(aside));
+    Salvage salvage = cluster.salvage("left");
+    salvage.export();
+    Files.move(aside, aside.resolveSibling("shard-1.2"));
+
+    assertEquals(lost.size(), salvage.save(false).patches().getFirst().added());
   }
 
   private void assertIsSavedAsAPatch() throws IOException {

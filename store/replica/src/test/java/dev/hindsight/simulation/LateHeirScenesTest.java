@@ -12,11 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Every node that runs is put back to before a drain, so the cluster starts without a write. */
-class LateHeirScenesTest extends Scene {
-  /** The scene goes beyond what the promises assume, and checks what is left of them. */
-  @Override
-  void everyPromiseHolds() {}
-
+class LateHeirScenesTest extends ForkedScene {
   @Test
   void theNewKeeperKeepsItsLogAndFencesTheStoreWhenItReturns() {
     begin("a");

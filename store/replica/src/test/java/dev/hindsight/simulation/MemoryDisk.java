@@ -42,6 +42,9 @@ public final class MemoryDisk extends FileSystemProvider {
   private boolean full;
   private Runnable onFailure = () -> {};
 
+  /** The most bytes that one call writes. */
+  int bytesPerWrite = Integer.MAX_VALUE;
+
   public Path path(String name) {
     return paths.getPath(name);
   }

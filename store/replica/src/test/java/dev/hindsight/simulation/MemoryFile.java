@@ -122,7 +122,7 @@ final class MemoryFile {
     public int write(ByteBuffer from, long at) throws IOException {
       requireOpen();
       disk.step();
-      int count = from.remaining();
+      int count = Math.min(from.remaining(), disk.bytesPerWrite);
       firstUnsynced = Math.min(firstUnsynced, (int) at);
       writtenEnd = (int) at + count;
       if (writtenEnd > bytes.length) {

@@ -13,14 +13,23 @@ import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.replica.SimulatedNode;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.InvocationInterceptor;
+import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
+import org.junit.platform.commons.support.AnnotationSupport;
+import org.junit.platform.commons.support.HierarchyTraversalMode;
+import org.junit.platform.commons.support.ReflectionSupport;
 import org.opentest4j.TestAbortedException;
 
 /**
@@ -44,8 +53,62 @@ abstract class Scene {
             : new AssertionError(story() + failure, failure);
       };
 
+  /** A scene that puts the ledger back is played again, with gateways that are wiped instead. */
+  @RegisterExtension
+  final InvocationInterceptor encore =
+      new InvocationInterceptor() {
+        @Override
+        public void interceptTestMethod(
+            Invocation<@Nullable Void> test,
+            ReflectiveInvocationContext<Method> call,
+            ExtensionContext context)
+            throws Throwable {
+          test.proceed();
+          if (wasPutBack) {
+            playWithWipedGateways(call);
+          }
+        }
+
+        @Override
+        public void interceptTestTemplateMethod(
+            Invocation<@Nullable Void> test,
+            ReflectiveInvocationContext<Method> call,
+            ExtensionContext context)
+            throws Throwable {
+          interceptTestMethod(test, call, context);
+        }
+      };
+
   SimulatedCluster cluster;
+  private boolean wasPutBack;
+  private boolean wipesGateways;
   private Map<String, MemoryDisk> firstGateways = Map.of();
+
+  private void playWithWipedGateways(ReflectiveInvocationContext<Method> call) {
+    Scene again = ReflectionSupport.newInstance(getClass());
+    again.wipesGateways = true;
+    try {
+      AnnotationSupport.findAnnotatedMethods(
+              getClass(), BeforeEach.class, HierarchyTraversalMode.TOP_DOWN)
+          .forEach(setUp -> ReflectionSupport.invokeMethod(setUp, again));
+      ReflectionSupport.invokeMethod(call.getExecutable(), again, call.getArguments().toArray());
+    } catch (WaitsForASilentNode _) {
+      again.simulator.note("the scene ends early");
+    } catch (AssertionError | RuntimeException failure) {
+      throw new AssertionError(again.story() + "with wiped gateways: " + failure, failure);
+    }
+    again.everyPromiseHolds();
+  }
+
+  /** With no gateway to vouch for the other nodes' logs, a cold start must wait for it. */
+  private static final class WaitsForASilentNode extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private boolean waitsForASilentNode() {
+    return cluster.statuses().stream()
+        .anyMatch(status -> status.state().contains("G, O, S, which can rule that out"));
+  }
 
   private String story() {
     return String.join("\n", simulator.story()) + "\n";
@@ -71,9 +134,11 @@ abstract class Scene {
   }
 
   void await(BooleanSupplier condition) {
-    assertTrue(
-        simulator.runUntil(condition, LONG_MILLIS),
-        () -> "it never came about: " + cluster.statuses());
+    boolean cameAbout = simulator.runUntil(condition, LONG_MILLIS);
+    if (!cameAbout && wipesGateways && waitsForASilentNode()) {
+      throw new WaitsForASilentNode();
+    }
+    assertTrue(cameAbout, () -> "it never came about: " + cluster.statuses());
   }
 
   boolean serves() {
@@ -207,7 +272,8 @@ abstract class Scene {
   void putBack(Map<String, SimulatedRaft.Disk> ledger) {
     simulator.note("put back the ledger");
     cluster.putBack(ledger);
-    cluster.putBackGateways(firstGateways);
+    cluster.putBackGateways(wipesGateways ? Map.of() : firstGateways);
+    wasPutBack = true;
   }
 
   void loseLedger() {
@@ -245,6 +311,13 @@ abstract class Scene {
 
   /** Gives the refusal, or the empty string. */
   String force(String waived, String without) {
+    String refusal = order(waived, without);
+    return wipesGateways && refusal.contains("--without G,O,S")
+        ? order(waived, without + "GOS")
+        : refusal;
+  }
+
+  private String order(String waived, String without) {
     return cluster
         .await(
             cluster.operator.force(

@@ -63,6 +63,9 @@ final class Attempt {
   private final Executor splitter;
   private final Consumer<SplitWrite> addition;
 
+  /** When its caller wants the answer. */
+  private final long endMillis;
+
   private final long answerMillis;
   private final long patienceMillis;
   private final long lastDeadlineMillis;
@@ -95,17 +98,18 @@ final class Attempt {
       Write write,
       Consumer<SplitWrite> addition,
       long patienceMillis,
-      long answerMillis,
+      long limitMillis,
       Executor splitter) {
     this.shared = shared;
     ledger = shared.ledger;
     timers = shared.timers;
-    this.answerMillis = answerMillis;
+    answerMillis = Math.max(ANSWER_MILLIS, limitMillis);
     this.write = write;
     this.splitter = splitter;
     this.addition = addition;
     this.patienceMillis = patienceMillis;
     long now = timers.nowMillis();
+    endMillis = now + limitMillis;
     deadlineMillis = now + patienceMillis;
     // An offer needs time for its answer, so a small write gets no second one.
     lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
@@ -234,7 +238,9 @@ final class Attempt {
             shared.network, timers, split, id, new Majorities.Limits(deadlineMillis, answerMillis));
     CompletableFuture<List<Holder>> staged = staging.start();
     if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
-      CompletableFuture<?> expected = shared.copies.expect(carried);
+      // A copy can also fetch the load later, so most of the time is kept for the commit.
+      long spareMillis = Math.max(0, endMillis - timers.nowMillis()) / 3;
+      CompletableFuture<?> expected = shared.copies.expect(carried, spareMillis);
       staged = staged.thenCompose(holders -> expected.thenApply(_ -> holders));
     }
     staged

@@ -69,9 +69,7 @@ public final class Committer {
       long patienceMillis,
       long answerMillis,
       Executor splitter) {
-    return new Attempt(
-            this, write, addition, patienceMillis, Math.max(ANSWER_MILLIS, answerMillis), splitter)
-        .start();
+    return new Attempt(this, write, addition, patienceMillis, answerMillis, splitter).start();
   }
 
   /** Commits a record that changes no data, with a load's patience. */

@@ -19,10 +19,10 @@ public interface CopyHolders {
   }
 
   /**
-   * Lets holders take in a load's files before it commits. The future completes within a bounded
+   * Lets holders take in a load's files before it commits. The future completes within the given
    * time, and never fails.
    */
-  default CompletableFuture<?> expect(List<ShardBatch> load) {
+  default CompletableFuture<?> expect(List<ShardBatch> load, long mostMillis) {
     return CompletableFuture.completedFuture(null);
   }
 }

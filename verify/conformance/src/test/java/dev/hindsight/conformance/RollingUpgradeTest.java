@@ -133,7 +133,13 @@ class RollingUpgradeTest {
       TestFolders.copy(copies.resolve(node), folderOf(node));
       next.succeeds(cluster, "start", node);
     }
-    assertHas("token", next.succeeds(cluster, "ledger-rebuild", "--without", "node-1"));
+    Shell forced = next.run(cluster, "ledger-rebuild", "--without", "node-1");
+    // The last copy was taken under load, so its gateway may know a commit that its keeper lacks.
+    if (forced.error().contains("the commits that node-3 has seen")) {
+      forced = next.run(cluster, "ledger-rebuild", "--without", "node-1", "--without", "node-3");
+    }
+    assertEquals(0, forced.status(), forced.error());
+    assertHas("token", forced.out());
     assertHas("at level 3", next.succeeds(cluster, "upgrade"));
   }
 

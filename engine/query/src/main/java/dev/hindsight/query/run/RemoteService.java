@@ -119,16 +119,22 @@ final class RemoteService {
     String pattern =
         asked.variables().isEmpty()
             ? body
-            : asked.narrow(body, parsed.get(), asked.hasFractions() && rounds(deadline));
+            : asked.narrow(
+                body, parsed.get(), computed(), asked.hasFractions() && rounds(deadline));
     // Data that grows gives at least what was counted before, and an endpoint's own limit does not.
     long counted = countsFirst && !isRandom() ? count(pattern, limit, deadline) : Long.MAX_VALUE;
     // Growth can be told from a default limit only if the query has lifted that.
     long stated = hasGrown || counted != Long.MAX_VALUE ? Math.min(limit, MOST_ROWS) : limit;
-    long rows =
-        ask(
-            SELECT + pattern + (stated == Long.MAX_VALUE ? "" : " LIMIT " + stated),
-            deadline,
-            page -> sink.accept(batchOf(page)));
+    long rows;
+    try {
+      rows =
+          ask(
+              SELECT + pattern + (stated == Long.MAX_VALUE ? "" : " LIMIT " + stated),
+              deadline,
+              page -> sink.accept(batchOf(page)));
+    } catch (Endpoints.Partial _) {
+      return End.CUT_SHORT;
+    }
     if (rows < 0) {
       return End.UNWANTED;
     }

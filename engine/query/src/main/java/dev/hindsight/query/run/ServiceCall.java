@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,9 @@ final class ServiceCall {
   private boolean usedAny;
   private boolean usedUnique;
 
+  /** Whether computed text beyond ASCII is a key too, since the whole answer cannot be had. */
+  private boolean outlinesText;
+
   ServiceCall(
       QueryRun run,
       RemoteService remote,
@@ -84,9 +88,9 @@ final class ServiceCall {
   boolean join(Batch input, Sink sink) {
     recall();
     BitSet joined = new BitSet();
-    if (whole == null) {
+    for (boolean asks = whole == null; asks; ) {
       List<ServiceRequest> requests =
-          ServiceRequest.of(run, input, names, slots, remote.computed());
+          ServiceRequest.of(run, input, names, slots, outlinesText ? Set.of() : remote.computed());
       // Not reserved by the run, which forgets its reservations along with its terms.
       try (MemoryAccount.Holding held = run.account().open()) {
         held.resize(
@@ -98,6 +102,7 @@ final class ServiceCall {
             return false;
           }
         }
+        asks = round.startsOver;
       }
     }
     Batch rest = input.where(row -> !joined.get(row));
@@ -111,6 +116,9 @@ final class ServiceCall {
     private final List<Answer> answers = new ArrayList<>();
     private int step = KEYS_PER_REQUEST;
 
+    /** Whether it has passed nothing on, and other keys must be tried. */
+    private boolean startsOver;
+
     Round(List<ServiceRequest> requests) {
       waiting = new ArrayDeque<>(requests);
       keys += requests.stream().mapToInt(ServiceRequest::size).sum();
@@ -120,7 +128,13 @@ final class ServiceCall {
     boolean ask() {
       try {
         if (waiting.stream().anyMatch(request -> request.keys().variables().isEmpty())) {
-          settle(fetch(ServiceKeys.NONE, use.limit(), run.query().deadline()), true);
+          Answer all = fetch(ServiceKeys.NONE, use.limit(), run.query().deadline());
+          if (all == null && !outlinesText && !remote.computed().isEmpty()) {
+            outlinesText = true;
+            startsOver = true;
+            return false;
+          }
+          settle(all, true);
         } else if (!triedSmall && !usedUnique && keys > (silent ? KEYS_PER_REQUEST : MANY_KEYS)) {
           triedSmall = true;
           settle(trial(deadline -> fetchBelow(SMALL_ANSWER_ROWS, deadline)), false);

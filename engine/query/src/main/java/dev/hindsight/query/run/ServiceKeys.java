@@ -1,5 +1,6 @@
 package dev.hindsight.query.run;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -39,6 +41,9 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   /** Some endpoints print only six digits of a floating-point number. */
   private static final double ROUNDING = 1e-5;
 
+  private static final String UNSPELT = "[^0-9A-Za-z]+";
+  private static final int LONGEST_OUTLINE = 100;
+
   boolean hasFractions() {
     return rows.stream().flatMap(List::stream).anyMatch(ServiceKeys::isFraction);
   }
@@ -46,10 +51,17 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   /**
    * The group that asks for the solutions of {@code text} which these keys may match.
    *
+   * @param computed the variables that get the value of an expression
    * @param rounds whether the endpoint prints numbers with fewer digits than it holds
    */
-  String narrow(String text, ServiceBody body, boolean rounds) {
-    List<Integer> joined = columns().filter(at -> canBeJoined(at, body)).toList();
+  String narrow(String text, ServiceBody body, Set<String> computed, boolean rounds) {
+    List<Integer> outlined =
+        columns()
+            .filter(at -> computed.contains(variables.get(at)))
+            .filter(at -> !terms(at).stream().allMatch(ServiceKeys::isAscii))
+            .toList();
+    List<Integer> joined =
+        columns().filter(at -> !outlined.contains(at) && canBeJoined(at, body)).toList();
     List<Integer> filtered = columns().filter(at -> !joined.contains(at)).toList();
     List<String> tuples =
         joined.isEmpty()
@@ -57,6 +69,7 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
             : rows.stream().map(row -> tuple(joined.stream().map(row::get))).distinct().toList();
     String lookUp =
         filtered.stream()
+            .filter(at -> !outlined.contains(at))
             .filter(at -> body.lookUp(variables.get(at)) != null && isInIndex(at, rounds))
             .filter(at -> terms(at).size() > tuples.size())
             .max(comparingInt(at -> terms(at).size()))
@@ -67,7 +80,9 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
             joined.isEmpty() ? "" : values(joined, tuples.stream()),
             lookUp,
             text,
-            filtered.stream().map(at -> filter(at, rounds)).collect(joining()));
+            filtered.stream()
+                .map(at -> filter(at, outlined.contains(at), rounds))
+                .collect(joining()));
   }
 
   private Stream<Integer> columns() {
@@ -110,7 +125,7 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   private String lookUp(int column, ServiceBody body) {
     ServiceBody.LookUp lookUp = requireNonNull(body.lookUp(variables.get(column)));
     // Virtuoso drops the tag or the type of a key that is alone beside a UNION.
-    Stream<String> cells = Stream.concat(spellings(column), Stream.of(STRANGER.toString()));
+    Stream<String> cells = Stream.concat(spellings(terms(column)), Stream.of(STRANGER.toString()));
     return "{ SELECT DISTINCT ?%s WHERE { %s%s } } "
         .formatted(
             lookUp.subject(),
@@ -119,19 +134,41 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   }
 
   /** COALESCE keeps an optimizer from writing the keys into the pattern, in place of its terms. */
-  private String filter(int column, boolean rounds) {
+  private String filter(int column, boolean outlines, boolean rounds) {
     String name = "?" + variables.get(column);
+    List<Term> spelt = terms(column).stream().filter(term -> !outlines || isAscii(term)).toList();
     List<String> texts =
-        terms(column).stream().map(term -> Term.string(term.text()).toString()).distinct().toList();
+        spelt.stream().map(term -> Term.string(term.text()).toString()).distinct().toList();
     List<String> tests = new ArrayList<>();
     tests.add("!BOUND(" + name + ")");
     isAmong("STR(" + name + ")", texts.stream()).ifPresent(tests::add);
 
-    isAmong(name, spellings(column)).ifPresent(tests::add);
-    terms(column).stream()
+    isAmong(name, spellings(spelt)).ifPresent(tests::add);
+    spelt.stream()
         .filter(term -> rounds && isFraction(term))
         .forEach(term -> tests.add(near(name, Double.parseDouble(term.text()))));
+    terms(column).stream()
+        .filter(term -> outlines && !isAscii(term))
+        .map(term -> "REGEX(STR(%s), \"%s\")".formatted(name, outline(term.text())))
+        .distinct()
+        .forEach(tests::add);
     return " FILTER(COALESCE(" + anyOf(tests) + ", false))";
+  }
+
+  /**
+   * Virtuoso has several encodings for other text. A computed one equals no constant there, and a
+   * function of such a constant can crash it.
+   */
+  static boolean isAscii(Term term) {
+    return US_ASCII.newEncoder().canEncode(term.text());
+  }
+
+  /**
+   * A regular expression for a text in any encoding, which spells only ASCII letters and digits.
+   */
+  private static String outline(String text) {
+    String start = text.substring(0, Math.min(text.length(), LONGEST_OUTLINE));
+    return "^" + start.replaceAll(UNSPELT, UNSPELT) + (start.equals(text) ? "$" : "");
   }
 
   private static Optional<String> isAmong(String value, Stream<String> options) {
@@ -154,8 +191,8 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
             .formatted(anyOf(tests.subList(0, half)), anyOf(tests.subList(half, tests.size())));
   }
 
-  private Stream<String> spellings(int column) {
-    return terms(column).stream()
+  private static Stream<String> spellings(List<Term> terms) {
+    return terms.stream()
         .filter(ServiceKeys::isSentAsTerm)
         .flatMap(ServiceKeys::spellings)
         .distinct();

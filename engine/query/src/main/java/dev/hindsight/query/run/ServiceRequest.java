@@ -1,7 +1,5 @@
 package dev.hindsight.query.run;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -63,8 +61,7 @@ record ServiceRequest(ServiceKeys keys, List<int[]> rowsOfKeys) {
   private static boolean canBeWritten(Term term, boolean computed) {
     return TermRules.problem(new Slice().set(term)) == null
         && KeyForm.of(term) != KeyForm.NOTHING
-        // Virtuoso has several encodings for such text, and a function of one can crash it.
-        && (!computed || US_ASCII.newEncoder().canEncode(term.text()))
+        && (!computed || ServiceKeys.isAscii(term))
         // SPARQL undoes these escapes before it reads a string.
         && !term.text().contains("\\u")
         && !term.text().contains("\\U");

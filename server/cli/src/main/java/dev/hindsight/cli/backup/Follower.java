@@ -10,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,7 @@ final class Follower {
   private final StandbySteps steps;
   private @Nullable ChainReader reader;
   private @Nullable Origin given;
-  private @Nullable String noted;
+  private @Nullable List<String> noted;
 
   /** The standby's version at the last look. */
   private long heldVersion;
@@ -136,6 +137,20 @@ final class Follower {
         folder + " is a backup of another cluster than this standby's primary, or too old");
   }
 
+  /**
+   * Whether the standby has had writes straight from the backup's source, in an era that the backup
+   * has not seen, as a promotion that was interrupted leaves it.
+   */
+  boolean isPastBackup(StandbyClient.Status status) throws IOException {
+    Head head = followed().head();
+    Origin origin = folder.origin();
+    Standby state = status.required();
+    return origin != null
+        && status.primary().contains(origin.url())
+        && head.era() < state.era()
+        && head.through() <= state.version();
+  }
+
   /** Applies all that the backup has now, and gives the standby's state. */
   Standby catchUp() throws IOException {
     Head goal = followed().head();
@@ -150,11 +165,11 @@ final class Follower {
             origin.giveSettings(client);
             given = origin;
           }
-          if (origin != null && state.era() != 0 && !origin.url().equals(noted)) {
-            if (!origin.url().equals(status.primary())) {
-              standby.notePrimary(state, origin.url());
+          if (origin != null && state.era() != 0 && !origin.addresses().equals(noted)) {
+            if (!origin.addresses().equals(status.primary())) {
+              standby.notePrimary(state, origin.addresses());
             }
-            noted = origin.url();
+            noted = origin.addresses();
           }
           return step(state, goal);
         });
@@ -210,8 +225,21 @@ final class Follower {
     return true;
   }
 
-  /** Says no at the chain's end, or if its next write is damaged and a later base leads past it. */
+  /**
+   * Says no at the chain's end, or if its next write is of no use and a later base leads past it.
+   */
   private boolean stepsAlong(Chain chain, Head head, Standby state) throws IOException {
+    try {
+      return takesStep(chain, head, state);
+    } catch (Damaged | UnknownHome obstacle) {
+      if (folder.newest().base().version() > state.version()) {
+        return false;
+      }
+      throw obstacle;
+    }
+  }
+
+  private boolean takesStep(Chain chain, Head head, Standby state) throws IOException {
     try {
       if (state.keysThrough() != state.version()) {
         steps.finishStep(readerOf(chain), chain.base().version(), state);
@@ -222,9 +250,6 @@ final class Follower {
       }
     } catch (Damaged damage) {
       if (damage.intactThrough <= state.version()) {
-        if (folder.newest().base().version() > state.version()) {
-          return false;
-        }
         throw damage;
       }
       steps.apply(readerOf(chain), head, state, damage.intactThrough);

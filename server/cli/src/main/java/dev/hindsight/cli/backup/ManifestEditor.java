@@ -117,6 +117,8 @@ final class ManifestEditor {
           CONCEALED,
           REVERTED,
           REPLAYED,
+          AMENDED,
+          UNDELETED,
           CLEARED,
           EMPTIED,
           UNRECORDED,

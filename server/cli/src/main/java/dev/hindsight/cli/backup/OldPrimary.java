@@ -3,26 +3,16 @@ package dev.hindsight.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
-import dev.hindsight.cli.client.Transfers;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.node.config.Usage;
-import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The cluster whose place a standby takes, if it still answers. */
 final class OldPrimary {
-  /** Enough for a gateway's restart, or a cold start of the ledger. */
-  private static final Duration PATIENCE = Duration.ofSeconds(12);
-
-  private static final Duration PAUSE = Duration.ofMillis(500);
-
   private final GatewayClient client;
 
   OldPrimary(GatewayClient client) {
@@ -30,43 +20,11 @@ final class OldPrimary {
   }
 
   /**
-   * Whether it answers at its address. If not, this says why. It throws if a gateway there refuses
-   * or fails, since that one may take writes again at any moment. So may one behind a balancer that
-   * finds no gateway ready.
-   *
-   * @param expected whether to throw if there is no answer at all, too
+   * Whether all its gateways stop answering after a handover. Those of release 0.4.0 take it for a
+   * plain standby, and any cluster below {@link Standby#LEVEL} may have some.
    */
-  boolean answersFor(Standby standby, boolean expected) throws IOException {
-    String absence;
-    try {
-      if (Backup.eras(stores()).containsKey(standby.era())) {
-        return true;
-      }
-      absence = "another cluster has its address";
-      Usage.require(!expected, absence);
-    } catch (IOException | HindsightException failure) {
-      if (expected || !Transfers.mayPass(failure) || failure instanceof HindsightException) {
-        throw failure;
-      }
-      absence = failure.getMessage();
-    }
-    System.err.printf(
-        "The old primary cannot be stopped: %s. If it returns, run this command again.%n", absence);
-    return false;
-  }
-
-  private JsonNode stores() throws IOException {
-    long endNanos = System.nanoTime() + Clock.realNanos(PATIENCE);
-    while (true) {
-      try {
-        return client.json(client.request("/stores"));
-      } catch (IOException | HindsightException failure) {
-        if (!Transfers.mayPass(failure) || System.nanoTime() - endNanos > 0) {
-          throw failure;
-        }
-        Fiber.sleepNanos(Clock.realNanos(PAUSE));
-      }
-    }
+  boolean fallsSilent() {
+    return BaseBackup.listing(client).path("level").asInt() >= Standby.LEVEL;
   }
 
   /** Makes its ledger refuse all later writes. One that is a standby itself refuses them anyway. */
@@ -105,7 +63,7 @@ final class OldPrimary {
     }
     if (leased.get()) {
       System.err.println(
-          "It answers queries for some more seconds, while its readers move. Writes to this cluster wait until then. If it has gateways of release 0.4.0, stop them now, since those go on answering.");
+          "It answers queries for some more seconds, while its readers move. Writes to this cluster wait until then.");
     }
   }
 

@@ -13,25 +13,33 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where a backup was last added to from.
  *
  * @param url the gateway's address, at which a promotion looks for the old primary
+ * @param gateways those of all its cluster's gateways, where it looks next
  * @param graphBases those under which that cluster has named the graphs of paths
  * @param noCopy the stores whose data must stay on their own nodes
  */
-record Origin(String url, List<String> graphBases, List<String> noCopy) {
+record Origin(String url, List<String> gateways, List<String> graphBases, List<String> noCopy) {
   private static final SealedFile FILE = new SealedFile("backup origin", 1);
   private static final String NAME = "origin";
+
+  /** So many fit in a header that passes a balancer. */
+  private static final int MOST_ADDRESSES = 64;
 
   static Origin of(GatewayClient client) {
     JsonNode listing = BaseBackup.listing(client);
     Map<String, JsonNode> stores = Backup.readable(listing);
     stores.values().removeIf(store -> !store.path("noCopy").asBoolean());
     return new Origin(
-        client.url(), Backup.texts(listing.path("graphBases")), List.copyOf(stores.keySet()));
+        client.url(),
+        Backup.texts(listing.path("gateways")),
+        Backup.texts(listing.path("graphBases")),
+        List.copyOf(stores.keySet()));
   }
 
   /** Null for a backup of release 0.4.0 or before. */
@@ -41,7 +49,11 @@ record Origin(String url, List<String> graphBases, List<String> noCopy) {
     }
     try {
       Decoder in = FILE.read(folder.resolve(NAME));
-      return new Origin(in.string(), in.list(Decoder::string), in.list(Decoder::string));
+      return new Origin(
+          in.string(),
+          in.list(Decoder::string),
+          in.list(Decoder::string),
+          in.list(Decoder::string));
     } catch (IOException failure) {
       throw new Damaged(
           Usage.describe(failure)
@@ -53,7 +65,23 @@ record Origin(String url, List<String> graphBases, List<String> noCopy) {
   void write(Path folder) throws IOException {
     FILE.write(
         folder.resolve(NAME),
-        out -> out.string(url).list(graphBases, Encoder::string).list(noCopy, Encoder::string));
+        out ->
+            out.string(url)
+                .list(gateways, Encoder::string)
+                .list(graphBases, Encoder::string)
+                .list(noCopy, Encoder::string));
+  }
+
+  /** Where a promotion looks for the old primary, in order. */
+  List<String> addresses() {
+    return Stream.concat(Stream.of(url), gateways.stream())
+        .distinct()
+        .limit(MOST_ADDRESSES)
+        .toList();
+  }
+
+  boolean hasSettings() {
+    return !graphBases.isEmpty() || !noCopy.isEmpty();
   }
 
   /** Has another cluster's paths reach the same graphs. */

@@ -11,6 +11,8 @@ import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,7 +43,7 @@ public final class PromoteCommand implements Callable<Integer> {
       names = "--primary",
       paramLabel = "URL",
       description =
-          "The old primary's address, where it must answer. Default: the backup's source, if that answers.")
+          "The old primary's address, where it must answer. Default: the backup's source, or another gateway of that cluster.")
   @Nullable String primaryUrl;
 
   @Option(
@@ -124,7 +126,12 @@ public final class PromoteCommand implements Callable<Integer> {
     }
     BackupFolder folder = new BackupFolder(path);
     try {
-      new Follower(standby.client(), folder).catchUp();
+      Follower follower = new Follower(standby.client(), folder);
+      if (follower.isPastBackup(standby.status())) {
+        System.err.println("The standby is past the end of " + folder + ", which adds nothing.");
+      } else {
+        follower.catchUp();
+      }
     } catch (Damaged damage) {
       throw Usage.error(
           "%s. The standby holds %s, and would lack the later ones%s. Mend the folder, or leave it out to promote without them"
@@ -141,22 +148,49 @@ public final class PromoteCommand implements Callable<Integer> {
   private void takeOver(StandbyClient standby) throws IOException {
     StandbyClient.Status status = standby.status();
     Standby state = status.required();
-    String url = primaryUrl == null ? status.primary() : primaryUrl;
-    if (url == null) {
+    List<String> addresses = primaryUrl == null ? status.primary() : List.of(primaryUrl);
+    if (addresses.isEmpty()) {
       System.err.println(
           "The old primary is not stopped, since its address is not known; give --primary.");
       return;
     }
-    try (GatewayClient client =
-        new GatewayClient(
-                url,
-                primaryTokenFile == null ? null : TextFiles.read(primaryTokenFile),
-                primaryAuthority == null ? gateway.authority() : primaryAuthority)
-            .givingUpAfter(StandbyClient.FIRST_SILENCE)) {
-      OldPrimary primary = new OldPrimary(client);
-      if (!primary.answersFor(state, primaryUrl != null)) {
-        return;
+    List<GatewayClient> clients = new ArrayList<>();
+    try {
+      for (String url : standby.withoutOwnGateways(addresses)) {
+        clients.add(connect(url));
       }
+      switch (new PrimarySearch(state.era())
+          .among(clients.getFirst(), clients.subList(1, clients.size()))) {
+        case PrimarySearch.Found(GatewayClient client) -> takeOver(standby, state, client);
+        case PrimarySearch.Doubt(String url, Exception failure) ->
+            throw cannotTakeOver(url, Usage.describe(failure), state);
+        case PrimarySearch.Absent(String reason) -> {
+          if (primaryUrl != null) {
+            throw cannotTakeOver(primaryUrl, reason, state);
+          }
+          System.err.printf(
+              "The old primary cannot be stopped: %s. If it returns, run this command again.%n",
+              reason);
+        }
+      }
+    } finally {
+      clients.forEach(GatewayClient::close);
+    }
+  }
+
+  private GatewayClient connect(String url) throws IOException {
+    return new GatewayClient(
+            url,
+            primaryTokenFile == null ? null : TextFiles.read(primaryTokenFile),
+            primaryAuthority == null ? gateway.authority() : primaryAuthority)
+        .givingUpAfter(StandbyClient.FIRST_SILENCE);
+  }
+
+  private static void takeOver(StandbyClient standby, Standby state, GatewayClient client) {
+    OldPrimary primary = new OldPrimary(client);
+    boolean fallsSilent;
+    try {
+      fallsSilent = Transfers.withRetries("Trying again", primary::fallsSilent);
       Transfers.withRetries(
           "Trying again",
           () -> {
@@ -164,21 +198,28 @@ public final class PromoteCommand implements Callable<Integer> {
             primary.handOver(standby);
             return true;
           });
-      if (!state.following()) {
-        System.err.printf(
-            "If it has writes that this cluster lacks, 'hindsight changes --url %s --since %d' prints them.%n",
-            url, state.version());
-      }
     } catch (IOException | HindsightException failure) {
       if (failure instanceof HindsightException known && known.code() == ErrorCode.UNKNOWN_STORE) {
         throw known;
       }
-      throw Usage.error(
-          "cannot take over from the old primary at %s: %s. Run this again, with --primary-token-file if it needs a token, or with --leave-primary to do without its writes after version %d. Then stop the old primary, or run this once more without that option"
-              .formatted(
-                  url,
-                  Usage.describe(failure).replace("--authority", "--primary-authority"),
-                  state.version()));
+      throw cannotTakeOver(client.url(), Usage.describe(failure), state);
     }
+    if (!state.following()) {
+      System.err.printf(
+          "If it has writes that this cluster lacks, 'hindsight changes --url %s --since %d' prints them.%n",
+          client.url(), state.version());
+    }
+    Usage.require(
+        fallsSilent,
+        "the old primary has not finished its upgrade from 0.4.0, and gateways of that release go on answering from old data. Stop its gateways"
+            + (state.following()
+                ? ", and then run this again with --leave-primary. The standby has all its writes, and neither cluster takes any until then"
+                : ""));
+  }
+
+  private static HindsightException cannotTakeOver(String url, String reason, Standby state) {
+    return Usage.error(
+        "cannot take over from the old primary at %s: %s. Run this again, with --primary-token-file if it needs a token, or with --leave-primary to do without its writes after version %d. Then stop the old primary, or run this once more without that option"
+            .formatted(url, reason.replace("--authority", "--primary-authority"), state.version()));
   }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Progress;
@@ -68,7 +69,11 @@ public final class RestoreCommand implements Callable<Integer> {
         try (SavedVersion saved = chosen(folder);
             Progress progress = new Progress()) {
           requireStoreIn(saved.manifest(), folder);
-          restore(new Restore(rewinding(client, saved), store, progress), saved, folder.origin());
+          JsonNode listing = BaseBackup.listing(client);
+          long shared = saved.lastVersionSharedWith(Backup.eras(listing));
+          Restore restore =
+              new Restore(rewinding(client, shared), store, progress, !listing.has("graphBases"));
+          restore(restore, saved, restore.toGive(folder.origin(), shared > 0));
         }
       }
     }
@@ -152,9 +157,7 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** A client whose requests say which version of the cluster's own they bring back. */
-  private static GatewayClient rewinding(GatewayClient client, SavedVersion saved)
-      throws IOException {
-    long shared = saved.lastVersionSharedWith(Backup.eras(BaseBackup.listing(client)));
+  private static GatewayClient rewinding(GatewayClient client, long shared) {
     return client.with(Map.of(Rewinds.RESTORES.toString(), Long.toString(shared)));
   }
 }

@@ -98,10 +98,9 @@ final class RestoredHomes {
     }
     String home = presentHomes.storeOf(graph);
     if (home == null) {
-      throw Usage.error(
-          ("the backup does not say in which store the graph %s lives; give it one by CREATE GRAPH"
-                  + " with store=NAME, or claim its prefix, and restore again")
-              .formatted(graph));
+      throw new UnknownHome(
+          graph,
+          "give it one by CREATE GRAPH with store=NAME, or claim its prefix, and restore again");
     }
     return home;
   }

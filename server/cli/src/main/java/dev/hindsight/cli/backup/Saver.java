@@ -148,6 +148,12 @@ final class Saver implements AutoCloseable {
               "all-stores",
               store == null)) {
         if (stream.era() == chain.head().era()) {
+          if (stream.keysEnded() > chain.head().through()) {
+            // The chain's keys may be those of writes that are lost.
+            throw new HindsightException(
+                ErrorCode.VERSION_GONE,
+                "the standby was given other data and keys at version " + stream.keysEnded());
+          }
           chain.append(stream);
           return;
         }

@@ -1,5 +1,7 @@
 package dev.hindsight.cli.backup;
 
+import static java.util.function.Predicate.not;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.io.function.IOPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +28,10 @@ record StandbyClient(GatewayClient client) {
    * What {@code /standby} says.
    *
    * @param state null if it has never been a standby
-   * @param primary the address of its primary, if it has been told
+   * @param primary the addresses of its primary, as far as it has been told; the usual one first
    * @param unavailable the stores that have lost their majority
    */
-  record Status(@Nullable Standby state, @Nullable String primary, List<String> unavailable) {
+  record Status(@Nullable Standby state, List<String> primary, List<String> unavailable) {
     /** Its state, which it must have. */
     Standby required() {
       if (state == null) {
@@ -54,13 +57,25 @@ record StandbyClient(GatewayClient client) {
     JsonNode answer = client.json(client.request("/standby"));
     return new Status(
         Standby.parse(answer.required("state").asText()),
-        answer.path("primary").textValue(),
+        Backup.texts(answer.path("primary")),
         Backup.texts(answer.path("unavailable")));
   }
 
   /** Tells it where a promotion finds its primary. */
-  void notePrimary(Standby state, String url) throws IOException {
-    client.json(step(state, state).header(StandbyGate.PRIMARY.toString(), url));
+  void notePrimary(Standby state, List<String> addresses) throws IOException {
+    client.json(
+        step(state, state).header(StandbyGate.PRIMARY.toString(), String.join(" ", addresses)));
+  }
+
+  /** Keeps the first address. Two sites may give their gateways the same names, each its own. */
+  List<String> withoutOwnGateways(List<String> addresses) {
+    if (addresses.size() == 1) {
+      return addresses;
+    }
+    List<String> own = Origin.of(client).gateways();
+    return Stream.concat(
+            addresses.stream().limit(1), addresses.stream().skip(1).filter(not(own::contains)))
+        .toList();
   }
 
   /** Asks it to hold its first writes back while its old primary answers. Says whether it will. */

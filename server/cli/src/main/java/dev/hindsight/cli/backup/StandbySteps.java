@@ -158,9 +158,7 @@ final class StandbySteps {
       news.homeless()
           .ifPresent(
               graph -> {
-                throw Usage.error(
-                    "the backup does not say in which store the graph %s lives; begin a new folder"
-                        .formatted(graph));
+                throw new UnknownHome(graph, "begin a new folder");
               });
       if (!news.homes().equals(present)) {
         giveHomes(state, news.at(version));

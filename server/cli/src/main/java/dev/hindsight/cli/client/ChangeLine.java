@@ -17,6 +17,8 @@ public record ChangeLine(Kind kind, String text) {
   private static final String END = " .";
   private static final Pattern ESCAPE = Pattern.compile("\\\\u(\\p{XDigit}{4})");
   private static final List<Kind> KINDS = List.of(Kind.values());
+  static final ChangeLine BEGIN = of("TX .");
+  static final ChangeLine COMMIT = of("TC .");
 
   /** Each is known by how its line begins. */
   public enum Kind {
@@ -35,6 +37,8 @@ public record ChangeLine(Kind kind, String text) {
     REWOUND("H rewound "),
     REVERTED("H reverted "),
     REPLAYED("H replayed "),
+    AMENDED("H amended "),
+    UNDELETED("H undeleted "),
     CLEARED("H cleared "),
     EMPTIED("H emptied "),
     UNRECORDED("H unrecorded "),
@@ -59,6 +63,11 @@ public record ChangeLine(Kind kind, String text) {
 
   public boolean isQuad() {
     return kind == Kind.ADD || kind == Kind.DELETE;
+  }
+
+  /** A line of another kind about the same quad or value. */
+  ChangeLine as(Kind other) {
+    return new ChangeLine(other, other.start + text.substring(kind.start.length()));
   }
 
   /** A header's text, number or name of a graph. */

@@ -41,6 +41,11 @@ public final class ChangesAnswer implements AutoCloseable {
     return response.headers().firstValueAsLong(PatchAnswer.ERA).orElse(0);
   }
 
+  /** See {@link PatchAnswer#KEYS_ENDED}. It is 0 if the cluster never has. */
+  public long keysEnded() {
+    return response.headers().firstValueAsLong(PatchAnswer.KEYS_ENDED).orElse(0);
+  }
+
   void forEachLine(Consumer<ChangeLine> action) {
     for (ChangeLine line = nextLine(); line != null; line = nextLine()) {
       action.accept(line);

@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -118,15 +117,14 @@ public final class ChangesCommand implements Callable<Integer> {
     Usage.require(
         !follow && until == null && era == null,
         "--follow, --until and --era go only with --since");
-    Consumer<String> out = line -> add(ChangeLine.of(line), since);
     RepairPatch patch =
         new RepairPatch(
-            client, store, undelete != null ? undelete : requireNonNull(replayAfter), null, out);
-    if (undelete != null) {
-      patch.undelete();
-    } else {
-      patch.replay();
-    }
+            client,
+            store,
+            undelete != null ? undelete : requireNonNull(replayAfter),
+            undelete != null ? StandingWrites.Way.UNDELETE : StandingWrites.Way.REPLAY,
+            line -> add(line, since));
+    patch.print();
     print(whole);
     patch.requireExact();
   }

@@ -14,6 +14,8 @@ import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -35,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 /** Sends requests to one gateway. Any answer but a success is thrown, with the gateway's reason. */
 public final class GatewayClient implements AutoCloseable {
   private static final int MAX_PROBLEM_BYTES = 64 << 10;
+  private static final int PROBE_MILLIS = 4_000;
 
   private final String base;
   private final String token;
@@ -183,6 +186,21 @@ public final class GatewayClient implements AutoCloseable {
         "the request to %s broke off, with its outcome unknown: %s"
             .formatted(base, failure.getMessage()),
         failure);
+  }
+
+  /** Whether anything listens at the address, though it may never answer. */
+  public boolean takesConnections() {
+    URI address = URI.create(base);
+    int usualPort = base.startsWith("https") ? 443 : 80;
+    try (Socket socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(
+              address.getHost(), address.getPort() < 0 ? usualPort : address.getPort()),
+          PROBE_MILLIS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   /** The gateway's base address. */

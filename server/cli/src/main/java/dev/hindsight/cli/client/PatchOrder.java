@@ -1,8 +1,8 @@
 package dev.hindsight.cli.client;
 
 import dev.hindsight.node.config.Usage;
-import dev.hindsight.rdf.NameDates;
 import dev.hindsight.rdf.NameOrder;
+import dev.hindsight.rdf.NameWords;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
@@ -54,20 +55,18 @@ final class PatchOrder {
 
   /** The runs of paths that start alike, after what all of them share. */
   private static List<List<Path>> runs(List<Path> patches, Pattern start) {
+    UnaryOperator<String> words = NameWords.of(patches.stream().map(Path::toString).toList());
     int shared =
         StringUtils.stripEnd(
                 StringUtils.getCommonPrefix(
-                    patches.stream()
-                        .map(Path::toString)
-                        .map(NameDates::plain)
-                        .toArray(String[]::new)),
+                    patches.stream().map(Path::toString).map(words).toArray(String[]::new)),
                 "0123456789")
             .length();
     List<List<Path>> runs = new ArrayList<>();
     String last = null;
     for (Path patch : patches) {
       String key =
-          start.matcher(NameDates.plain(patch.toString()).substring(shared)).replaceFirst("$1");
+          start.matcher(words.apply(patch.toString()).substring(shared)).replaceFirst("$1");
       if (!key.equals(last)) {
         runs.add(new ArrayList<>());
       }

@@ -1,354 +1,367 @@
 package dev.hindsight.cli.client;
 
+import static dev.hindsight.cli.client.PastWrites.only;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.catalog.Store;
-import dev.hindsight.core.Slice;
-import dev.hindsight.gateway.write.PatchReplay;
+import dev.hindsight.cli.client.ChangeLine.Kind;
+import dev.hindsight.cli.client.StandingWrites.Revert;
+import dev.hindsight.cli.client.StandingWrites.Way;
+import dev.hindsight.gateway.write.PatchRepair;
 import dev.hindsight.ledger.VersionSpan;
 import dev.hindsight.node.config.Usage;
-import dev.hindsight.rdf.LastRows;
+import dev.hindsight.rdf.RowChecksum;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The patches that undo a bad write and keep the later ones.
+ * The patch that undoes a bad write and keeps the later ones. In either way, and whatever was
+ * repaired before, it leaves a store as its {@link StandingWrites} alone would have.
  *
- * <p>The stream spells a later removal as the quads that were then present, which leaves out those
- * that the bad write had deleted. They must not come back. The later writes are read twice, since
- * only the last of them tells which have been undone.
+ * <p>The stream spells a removal as the quads that were then present, which leaves out those that a
+ * bad write had deleted. They must not come back.
  */
 final class RepairPatch {
-  /** The rank of a quad that stays away. In an undelete, others have their store's place. */
-  private static final int OVERRIDDEN = Integer.MAX_VALUE;
-
-  // The ranks of one write's rows, whose deletes come first.
-  private static final int DELETED = 0;
-  private static final int ADDED = 1;
-
-  private static final Path SCRATCH = Path.of(System.getProperty("java.io.tmpdir"));
-
-  private final GatewayClient client;
+  private final PastWrites past;
   private final @Nullable String store;
   private final long bad;
-  private final Consumer<String> out;
-  private final LaterWrites later;
+  private final Way way;
+  private final Consumer<ChangeLine> out;
+  private final RowChecksum checksum = new RowChecksum();
 
   /** The last write whose removals are not all known, or 0. */
   private long lastUnrecorded;
 
-  /** That of the last answer, so that all are of one history. */
-  private @Nullable Long era;
+  /** The last amended replay that had to be worked out anew, or 0. */
+  private long lastAmended;
 
   /**
    * @param store the only one, or null for all
-   * @param through the last of the later writes, or null for the newest
    * @param out takes the patch's lines
    */
   RepairPatch(
-      GatewayClient client,
-      @Nullable String store,
-      long bad,
-      @Nullable Long through,
-      Consumer<String> out)
-      throws IOException {
+      GatewayClient client, @Nullable String store, long bad, Way way, Consumer<ChangeLine> out) {
     Usage.require(bad > 0, "a write's version is at least 1");
-    this.client = client;
+    past = new PastWrites(client, store);
     this.store = store;
     this.bad = bad;
-    this.out = out;
-    try (ChangesAnswer stream = ask(store, bad, through, List.of("clears", true))) {
-      later = new LaterWrites(bad, stream);
+    this.way = way;
+    this.out = out.andThen(this::sum);
+  }
+
+  private void sum(ChangeLine line) {
+    if (line.isQuad()) {
+      byte[] bytes = line.text().getBytes(UTF_8);
+      checksum.add(bytes, 0, bytes.length);
     }
   }
 
-  /** Adds the quads that the bad write deleted, if no later write has named or cleared them. */
-  void undelete() throws IOException {
-    try (LastRows rows = new LastRows(SCRATCH)) {
-      List<String> stores = storesOfBad();
-      for (int place = 0; place < stores.size(); place++) {
-        int own = place;
-        readStanding(
-            stores.get(own),
-            later.all,
-            later.intended(stores.get(own)),
-            line -> {
-              if (line.isQuad()) {
-                add(rows, line, OVERRIDDEN);
-              }
-            });
-        readMissed(
-            stores.get(own), later.intended(stores.get(own)), line -> add(rows, line, OVERRIDDEN));
-        readBad(
-            stores.get(own),
-            List.of(),
-            line -> {
-              switch (line.kind()) {
-                // By these, a graph that has lost its home goes back to its store.
-                case STORE, RELEASED -> out.accept(line.text());
-                case DELETE -> add(rows, line, own);
-                default -> {}
-              }
-            });
-        later.releasesOf(stores.get(own)).forEach(out);
-        printAdditions(rows, own);
+  void print() throws IOException {
+    LaterWrites later = past.after(bad);
+    List<String> touched = past.storesOf(bad);
+    Set<String> stores = new LinkedHashSet<>(touched);
+    if (store != null) {
+      stores.add(store);
+    }
+    // What a delete did not find in a store may have been kept out of that store's repair.
+    stores.addAll(way == Way.REPLAY ? later.stores : later.repaired);
+    for (String each : List.copyOf(stores)) {
+      // That is no reason to drop an operator's edits there.
+      if (way == Way.UNDELETE && !touched.contains(each) && hasAmendedReplay(each)) {
+        stores.remove(each);
       }
     }
+    String purpose = way == Way.REPLAY ? PatchRepair.REPLAYS : PatchRepair.UNDELETES;
+    header(purpose, later.all);
+    for (String each : stores) {
+      header("store", each);
+      header(purpose, later.all);
+    }
+    transaction(() -> {});
+    if (way == Way.REPLAY) {
+      replay(stores, later);
+    } else {
+      for (String each : stores) {
+        undelete(each);
+      }
+    }
+    header(PatchRepair.CHECKSUM, past.era() + " " + checksum.value());
+    transaction(() -> {});
   }
 
-  private List<String> storesOfBad() throws IOException {
-    List<String> stores = new ArrayList<>();
-    try (ChangesAnswer stream = ask(store, bad - 1, bad, List.of())) {
-      for (ChangeLine line = stream.nextLine();
-          line != null && !line.isQuad();
-          line = stream.nextLine()) {
-        if (line.kind() == ChangeLine.Kind.STORE) {
-          stores.add(line.value());
+  private boolean hasAmendedReplay(String of) throws IOException {
+    return past.repairsOf(of, bad).values().stream()
+        .anyMatch(header -> header.kind() == Kind.AMENDED);
+  }
+
+  /** Adds the quads that a store should have and lacks. */
+  private void undelete(String to) throws IOException {
+    try (NetRows wanted = new NetRows();
+        NetRows present = new NetRows()) {
+      past.read(
+          to,
+          new VersionSpan(bad - 1, past.after(bad).all.through()),
+          List.of(),
+          (line, _) -> {
+            if (line.isQuad()) {
+              present.add(line);
+            }
+          });
+      present.drain(additions(wanted::omit));
+      addUndeleted(to, new TreeSet<>(Set.of(bad)), wanted);
+    }
+  }
+
+  /** Makes the standing writes again, in stores that are taken back to before the bad one. */
+  private void replay(Set<String> stores, LaterWrites later) throws IOException {
+    if (!later.repaired.isEmpty()) {
+      for (String each : stores) {
+        try (NetRows wanted = new NetRows()) {
+          addUndeleted(each, rework(each, bad, out), wanted);
         }
       }
-    }
-    return stores;
-  }
-
-  private void printAdditions(LastRows rows, int wanted) {
-    out.accept("TX .");
-    rows.drain(
-        _ -> true,
-        (row, rank) -> {
-          if (rank == wanted) {
-            out.accept("A" + text(row));
-          }
-        });
-    out.accept("TC .");
-  }
-
-  private static String text(Slice row) {
-    return new String(row.array(), row.offset(), row.length(), UTF_8);
-  }
-
-  /** Without the letter that says whether it adds or deletes. */
-  private static void add(LastRows rows, ChangeLine line, int rank) {
-    byte[] bytes = line.text().getBytes(UTF_8);
-    rows.add(new Slice().set(bytes, 1, bytes.length - 1), rank);
-  }
-
-  /** Deletes what the later writes did not find, and then makes those writes again. */
-  void replay() throws IOException {
-    out.accept("H %s \"%s\" .".formatted(PatchReplay.HEADER, later.all));
-    replayWithout(Map.of());
-  }
-
-  /** The same without the writes of some other repairs, which are given by their versions. */
-  private void replayWithout(Map<Long, RepairPatch> others) throws IOException {
-    deleteMissed(
-        each ->
-            Stream.concat(later.applied(each).stream(), later.intended(each).stream())
-                .flatMap(span -> without(span, others.keySet()).stream())
-                .distinct()
-                .toList());
-    Map<Long, RepairPatch> undone = new HashMap<>(others);
-    undone.put(bad, this);
-    // The replay of an earlier repair has made such a write again, so it is worked out anew.
-    Map<Long, List<LaterWrites.Repair>> outdated =
-        later.replays().stream()
-            .filter(replay -> undone.keySet().stream().anyMatch(replay.replayed()::has))
-            .collect(Collectors.groupingBy(LaterWrites.Repair::version));
-    NavigableSet<Long> skipped = new TreeSet<>(others.keySet());
-    skipped.addAll(outdated.keySet());
-    long reached = bad;
-    for (long version : skipped.subSet(bad, false, later.all.through(), true)) {
-      copy(new VersionSpan(reached, version - 1));
-      reached = version;
-      if (!VersionSpan.anyHas(applied(), version)) {
-        continue;
+    } else {
+      // All stores have the same standing writes, so each of those is printed whole.
+      StandingWrites all = new StandingWrites(later.all, new TreeMap<>(), bad, way);
+      for (String each : stores) {
+        deleteMissed(each, bad, later, all, out);
       }
-      RepairPatch other = others.get(version);
-      if (other != null) {
-        other.deleteMissed(other.later::intended);
-      }
-      for (LaterWrites.Repair replay : outdated.getOrDefault(version, List.of())) {
-        VersionSpan span = replay.replayed();
-        RepairPatch earlier =
-            new RepairPatch(client, replay.store(), span.after(), span.through(), out);
-        earlier.replayWithout(undone);
-        lastUnrecorded = Math.max(lastUnrecorded, earlier.lastUnrecorded);
-      }
+      copy(store, later.all, later, all, out);
     }
-    copy(new VersionSpan(reached, later.all.through()));
-  }
-
-  private static List<VersionSpan> without(VersionSpan span, Set<Long> versions) {
-    List<VersionSpan> parts = new ArrayList<>();
-    long reached = span.after();
-    for (long version : versions.stream().filter(span::has).sorted().toList()) {
-      parts.add(new VersionSpan(reached, version - 1));
-      reached = version;
-    }
-    parts.add(new VersionSpan(reached, span.through()));
-    parts.removeIf(VersionSpan::isEmpty);
-    return parts;
-  }
-
-  private void copy(VersionSpan writes) throws IOException {
-    long reached = writes.after();
-    for (var emptying : later.emptyings(writes).entrySet()) {
-      copyWhole(new VersionSpan(reached, emptying.getKey() - 1));
-      reached = emptying.getKey();
-      copyEmptying(new VersionSpan(reached - 1, reached), emptying.getValue());
-    }
-    copyWhole(new VersionSpan(reached, writes.through()));
   }
 
   /**
-   * Leaves out the quads of the stores' own graphs that a write has only deleted and put back. The
+   * Adds what should be present of the quads that some undeleted writes, or later ones, have named.
+   */
+  private void addUndeleted(String to, NavigableSet<Long> deletes, NetRows wanted)
+      throws IOException {
+    Set<ChangeLine> releases = new LinkedHashSet<>();
+    for (Long delete = deletes.pollLast(); delete != null; delete = deletes.pollLast()) {
+      try (NetRows rows = new NetRows()) {
+        Consumer<ChangeLine> lines =
+            line -> {
+              if (line.isQuad()) {
+                rows.add(line);
+              } else if (line.kind() == Kind.RELEASED) {
+                releases.add(line);
+              }
+            };
+        past.read(
+            to,
+            only(delete),
+            List.of(),
+            (line, _) -> lines.accept(line.isQuad() ? line.as(Kind.ADD) : line));
+        deletes.addAll(rework(to, delete, lines));
+        rows.drain(additions(wanted::add));
+      }
+    }
+    // By these, a graph that has lost its home goes back to its store.
+    header("store", to);
+    releases.forEach(out);
+    transaction(() -> wanted.drain(out));
+  }
+
+  /**
+   * Gives the writes that lead from what a store held just before an undone write to what it should
+   * hold now. They lack the quads of earlier writes that have since been undeleted, which it names.
+   */
+  private NavigableSet<Long> rework(String of, long undone, Consumer<ChangeLine> lines)
+      throws IOException {
+    LaterWrites later = past.after(undone);
+    long first =
+        past.repairsOf(of, undone).values().stream()
+            .filter(header -> header.kind() == Kind.REPLAYED || header.kind() == Kind.AMENDED)
+            .mapToLong(header -> VersionSpan.parse(header.value()).after())
+            .reduce(undone, Math::min);
+    StandingWrites standing = new StandingWrites(later.all, past.repairsOf(of, first), bad, way);
+    lastAmended = Math.max(lastAmended, standing.lastAmended());
+    Map.Entry<Long, Revert> earlier = standing.reverts.headMap(undone, false).firstEntry();
+    if (earlier != null) {
+      goBack(of, undone - 1, earlier.getValue(), lines);
+      return rework(of, earlier.getKey(), lines);
+    }
+    Revert overAll = standing.overAll();
+    if (overAll != null) {
+      goBack(of, undone - 1, overAll, lines);
+    }
+    deleteMissed(of, undone, later, standing, lines);
+    long reached = undone;
+    for (long hiding : standing.hiding) {
+      copy(of, new VersionSpan(reached, hiding), later, standing, lines);
+      deleteMissed(of, hiding, later, standing, lines);
+      reached = hiding;
+    }
+    copy(of, new VersionSpan(reached, later.all.through()), later, standing, lines);
+    return new TreeSet<>(standing.undone.headMap(undone).keySet());
+  }
+
+  /** Leads from a store's content at a version to what a revert, which spells all of it, gave. */
+  private void goBack(String of, long from, Revert revert, Consumer<ChangeLine> lines)
+      throws IOException {
+    lines.accept(ChangeLine.BEGIN);
+    past.read(
+        of,
+        new VersionSpan(Math.min(from, revert.version()), Math.max(from, revert.version() - 1)),
+        List.of(),
+        (line, _) -> {
+          if (line.kind() == (from < revert.version() ? Kind.DELETE : Kind.ADD)) {
+            lines.accept(line.as(Kind.DELETE));
+          }
+        });
+    lines.accept(ChangeLine.COMMIT);
+    past.read(of, only(revert.version()), List.of(), (line, _) -> lines.accept(line));
+  }
+
+  private void copy(
+      @Nullable String from,
+      VersionSpan writes,
+      LaterWrites later,
+      StandingWrites standing,
+      Consumer<ChangeLine> lines)
+      throws IOException {
+    long reached = writes.after();
+    for (var emptying : later.emptyings(List.of(writes)).entrySet()) {
+      readStanding(from, new VersionSpan(reached, emptying.getKey() - 1), standing, lines);
+      reached = emptying.getKey();
+      copyEmptying(from, reached, emptying.getValue(), standing, lines);
+    }
+    readStanding(from, new VersionSpan(reached, writes.through()), standing, lines);
+  }
+
+  /**
+   * Leaves out the quads of the stores' own graphs that a write has only deleted and put back. A
    * bad write may have added them.
    */
-  private void copyEmptying(VersionSpan write, List<String> stores) throws IOException {
+  private void copyEmptying(
+      @Nullable String from,
+      long version,
+      List<String> stores,
+      StandingWrites standing,
+      Consumer<ChangeLine> lines)
+      throws IOException {
     List<String> own = stores.stream().map(Store.GRAPH_PREFIX::concat).toList();
-    try (LastRows rows = new LastRows(SCRATCH)) {
+    try (NetRows rows = new NetRows()) {
       for (String each : stores) {
-        try (ChangesAnswer stream =
-            ask(each, write.after(), write.through(), List.of("put-back", true))) {
-          stream.forEachLine(
-              line -> {
-                if (line.kind() == ChangeLine.Kind.ADD) {
-                  add(rows, line, OVERRIDDEN);
-                }
-              });
-        }
+        past.read(
+            each,
+            only(version),
+            List.of("put-back", true),
+            (line, _) -> additions(rows::omit).accept(line));
       }
       readStanding(
-          store,
-          write,
-          applied(),
+          from,
+          only(version),
+          standing,
           line -> {
             if (line.isQuad() && own.contains(line.graph())) {
-              add(rows, line, line.kind() == ChangeLine.Kind.ADD ? ADDED : DELETED);
+              rows.add(line);
               return;
             }
-            if (line.kind() == ChangeLine.Kind.COMMIT) {
-              printChanges(rows);
+            if (line.kind() == Kind.COMMIT) {
+              rows.drain(lines);
             }
-            out.accept(line.text());
+            lines.accept(line);
           });
     }
   }
 
-  private void printChanges(LastRows rows) {
-    rows.drain(
-        _ -> true,
-        (row, rank) -> {
-          if (rank != OVERRIDDEN) {
-            out.accept((rank == ADDED ? "A" : "D") + text(row));
+  private void readStanding(
+      @Nullable String from,
+      VersionSpan writes,
+      StandingWrites standing,
+      Consumer<ChangeLine> lines)
+      throws IOException {
+    past.read(
+        from,
+        writes,
+        List.of(),
+        (line, version) -> {
+          if (standing.keeps(version, line)) {
+            lines.accept(line);
           }
         });
   }
 
-  private void copyWhole(VersionSpan writes) throws IOException {
-    readStanding(store, writes, applied(), line -> out.accept(line.text()));
-  }
-
-  /** Of several stores' rows some undone ones may stand, and then need their rollback's too. */
-  private List<VersionSpan> applied() {
-    return store == null ? List.of(later.all) : later.applied(store);
-  }
-
-  private void deleteMissed(Function<String, List<VersionSpan>> writesOf) throws IOException {
-    out.accept("TX .");
-    for (String each : storesOfBad()) {
-      readMissed(each, writesOf.apply(each), line -> out.accept(line.text()));
+  /** Gives those of a write's deletions that a later one would have made, had it found them. */
+  private void deleteMissed(
+      String from,
+      long version,
+      LaterWrites later,
+      StandingWrites standing,
+      Consumer<ChangeLine> lines)
+      throws IOException {
+    List<VersionSpan> writes = standing.after(version);
+    if (writes.isEmpty()) {
+      return;
     }
-    out.accept("TC .");
+    lines.accept(ChangeLine.BEGIN);
+    boolean emptied =
+        later.emptyings(writes).values().stream().anyMatch(stores -> stores.contains(from));
+    Set<String> cleared = later.cleared(writes);
+    if (emptied || !cleared.isEmpty()) {
+      past.read(
+          from,
+          only(version),
+          List.of(),
+          (line, _) -> {
+            if (line.kind() == Kind.DELETE
+                && (cleared.contains(line.graph())
+                    || (emptied && !line.graph().equals(Store.GRAPH_PREFIX + from)))) {
+              lines.accept(line);
+            }
+          });
+    }
+    // These also tell whether an emptying was meant for the store's own graph.
+    past.read(
+        from,
+        only(version),
+        writes.stream().flatMap(span -> Stream.of("missed-by", span.toString())).toList(),
+        (line, _) -> {
+          switch (line.kind()) {
+            case DELETE -> lines.accept(line);
+            case UNRECORDED -> lastUnrecorded = Math.max(lastUnrecorded, line.version());
+            default -> {}
+          }
+        });
+    lines.accept(ChangeLine.COMMIT);
   }
 
-  /** Fails if the patch that was given may bring back what a later write has deleted. */
+  /** Fails if the patch that was given may go against a later write. */
   void requireExact() {
+    Usage.require(
+        lastAmended == 0,
+        "the patch is whole, but takes the replay of version %d as it was printed. That was edited, or loaded after other writes. Repeat such changes after you load this patch"
+            .formatted(lastAmended));
     Usage.require(
         lastUnrecorded == 0,
         "the patch is whole, but may bring back too much: the cluster does not remember all deletes with no graph up to version %d. Repeat those deletes after you load it"
             .formatted(lastUnrecorded));
   }
 
-  /**
-   * The bad write's deletions from a store that a later write would have made, had it found them.
-   */
-  private void readMissed(String from, List<VersionSpan> writes, Consumer<ChangeLine> rows)
-      throws IOException {
-    boolean emptied = later.named(ChangeLine.Kind.EMPTIED, writes).contains(from);
-    Set<String> cleared = later.named(ChangeLine.Kind.CLEARED, writes);
-    if (emptied || !cleared.isEmpty()) {
-      readBad(
-          from,
-          List.of(),
-          line -> {
-            if (line.kind() == ChangeLine.Kind.DELETE
-                && (cleared.contains(line.graph())
-                    || (emptied && !line.graph().equals(Store.GRAPH_PREFIX + from)))) {
-              rows.accept(line);
-            }
-          });
-    }
-    // These also tell whether an emptying was meant for the store's own graph.
-    if (!writes.isEmpty()) {
-      readBad(
-          from,
-          writes.stream().flatMap(span -> Stream.of("missed-by", span.toString())).toList(),
-          line -> {
-            switch (line.kind()) {
-              case DELETE -> rows.accept(line);
-              case UNRECORDED -> lastUnrecorded = Math.max(lastUnrecorded, line.version());
-              default -> {}
-            }
-          });
-    }
-  }
-
-  private void readBad(String from, List<?> options, Consumer<ChangeLine> lines)
-      throws IOException {
-    try (ChangesAnswer stream = ask(from, bad - 1, bad, options)) {
-      stream.forEachLine(lines);
-    }
-  }
-
-  /** Reads some writes, without the rows of those that do not stand. */
-  private void readStanding(
-      @Nullable String from,
-      VersionSpan writes,
-      List<VersionSpan> standing,
-      Consumer<ChangeLine> lines)
-      throws IOException {
-    try (ChangesAnswer stream = ask(from, writes.after(), writes.through(), List.of())) {
-      boolean stands = false;
-      for (ChangeLine line = stream.nextLine(); line != null; line = stream.nextLine()) {
-        if (line.kind() == ChangeLine.Kind.VERSION) {
-          stands = VersionSpan.anyHas(standing, line.version());
-        }
-        if (stands || !line.isQuad()) {
-          lines.accept(line);
-        }
+  private static Consumer<ChangeLine> additions(Consumer<ChangeLine> to) {
+    return line -> {
+      if (line.kind() == Kind.ADD) {
+        to.accept(line);
       }
-    }
+    };
   }
 
-  private ChangesAnswer ask(
-      @Nullable String only, long since, @Nullable Long until, List<?> options) {
-    List<@Nullable Object> parameters = new ArrayList<>(options);
-    parameters.addAll(Arrays.asList("since", since, "era", era, "until", until, "store", only));
-    ChangesAnswer stream = new ChangesAnswer(client, parameters.toArray());
-    era = stream.era();
-    return stream;
+  private void header(String name, Object value) {
+    out.accept(ChangeLine.of("H %s \"%s\" .".formatted(name, value)));
+  }
+
+  private void transaction(Runnable rows) {
+    out.accept(ChangeLine.BEGIN);
+    rows.run();
+    out.accept(ChangeLine.COMMIT);
   }
 }

@@ -71,7 +71,8 @@ public record TokenOrder(
               ? now.plus(Duration.parse((expires.endsWith("d") ? "P" : "PT") + expires))
               : Instant.parse(expires);
       if (end.isAfter(now)) {
-        return end.getEpochSecond() + Integer.signum(end.getNano());
+        return Math.min(
+            Instant.MAX.getEpochSecond(), end.getEpochSecond() + Integer.signum(end.getNano()));
       }
     } catch (DateTimeException _) {
       // Refused below.

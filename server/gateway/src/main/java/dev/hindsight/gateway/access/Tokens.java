@@ -183,11 +183,19 @@ public final class Tokens {
       String secret = TokenSecrets.create();
       String hash = TokenSecrets.hash(secret);
       set(storing(hash, token).onlyIf(grounds, known));
-      if (!hasNamesake(hash, grant.name(), known)) {
-        return new Made(secret, token.describe());
+      try {
+        if (!hasNamesake(hash, grant.name(), known)) {
+          return new Made(secret, token.describe());
+        }
+        // Each that sees another steps back, and whichever looks again last goes on.
+        set(removing(hash));
+      } catch (HindsightException failure) {
+        throw new HindsightException(
+            ErrorCode.WRITE_OUTCOME_UNKNOWN,
+            "the token may be stored, so revoke its name before you make it again: "
+                + failure.getMessage(),
+            failure);
       }
-      // Each that sees another steps back, and whichever looks again last goes on.
-      set(removing(hash));
       Fiber.sleepNanos(ThreadLocalRandom.current().nextLong(MOST_PAUSE_NANOS));
     }
   }

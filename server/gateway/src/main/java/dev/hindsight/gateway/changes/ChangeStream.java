@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -156,7 +157,11 @@ public final class ChangeStream {
 
   private PatchAnswer answer(Exchange exchange, Range range) {
     PatchAnswer answer =
-        new PatchAnswer(exchange, range.through(), range.catalog().history().era());
+        new PatchAnswer(
+            exchange,
+            range.through(),
+            range.catalog().history().era(),
+            Standby.keysEnded(range.catalog()));
     List<ShardCursor> cursors = new ArrayList<>();
     try (MemoryAccount.Holding pages = exchange.memory().open()) {
       Map<Integer, List<LoggedChange>> atHand = recent.of(range, pages);

@@ -37,7 +37,11 @@ final class Headers {
 
   private static final long NOTE_BYTES = 192;
   private static final Set<HomeChange.Kind> OF_REPAIRS =
-      Set.of(HomeChange.Kind.REVERTED, HomeChange.Kind.REPLAYED);
+      Set.of(
+          HomeChange.Kind.REVERTED,
+          HomeChange.Kind.REPLAYED,
+          HomeChange.Kind.AMENDED,
+          HomeChange.Kind.UNDELETED);
 
   /** A bare key, and the mask of its write's stores. */
   private record Key(long stores, Term text) {}
@@ -130,7 +134,8 @@ final class Headers {
             home.kind().name().toLowerCase(Locale.ROOT),
             switch (home.kind()) {
               case GRAPH -> home.name();
-              case REWOUND, REVERTED, REPLAYED -> Term.string(home.name().text());
+              case REWOUND, REVERTED, REPLAYED, AMENDED, UNDELETED ->
+                  Term.string(home.name().text());
               case PREFIX, RELEASED -> Term.string(new GraphPrefix(home.name()).toString());
             });
       }

@@ -26,7 +26,8 @@ final class RequestText {
   /** A text is held as bytes and as characters, which may be wide. */
   private static final int COPIES = 3;
 
-  private static final int SHORT_BYTES = 16 << 10;
+  static final int SHORT_BYTES = 16 << 10;
+
   private static final int MOST_ARRIVAL_SECONDS = 4;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -102,7 +103,7 @@ final class RequestText {
         expect(spool.size() + piece.length);
         spool.add(piece);
         readBytes += piece.length;
-        Fiber.breathe();
+        spool.breathe();
       }
     }
   }

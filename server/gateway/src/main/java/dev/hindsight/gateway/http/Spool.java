@@ -89,12 +89,19 @@ final class Spool implements AutoCloseable {
     try (InputStream input = open()) {
       for (int at = 0; at < size; at += READ_BYTES) {
         IOUtils.readFully(input, all, at, Math.min(READ_BYTES, size - at));
-        Fiber.breathe();
+        breathe();
       }
     } catch (IOException failure) {
       throw noRoom(failure);
     }
     return all;
+  }
+
+  /** A usual request must not queue for its loop before admission has judged it. */
+  void breathe() {
+    if (size > RequestText.SHORT_BYTES) {
+      Fiber.breathe();
+    }
   }
 
   @Override

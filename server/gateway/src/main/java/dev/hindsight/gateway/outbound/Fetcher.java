@@ -4,6 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.Endpoints;
 import dev.hindsight.rdf.Delivery;
 import dev.hindsight.rdf.References;
 import java.io.InputStream;
@@ -119,7 +120,7 @@ public final class Fetcher {
       Optional<String> location = response.headers().firstValue("Location");
       if (response.statusCode() == 200) {
         if (isPartial(response.headers())) {
-          throw failed(address, "it cut its answer short at its own limit");
+          throw new Endpoints.Partial(address);
         }
         return new Fetched<>(target, response.headers(), response.body());
       }

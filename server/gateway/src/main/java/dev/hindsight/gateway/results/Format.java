@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Preferences;
+import dev.hindsight.rdf.StrictLabels;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
 import java.util.List;

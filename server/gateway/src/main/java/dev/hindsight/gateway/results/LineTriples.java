@@ -3,7 +3,10 @@ package dev.hindsight.gateway.results;
 import dev.hindsight.core.Slice;
 import java.util.function.UnaryOperator;
 
-/** N-Triples, which is also valid N-Quads, and with {@link StrictLabels} Turtle and TriG. */
+/**
+ * N-Triples, which is also valid N-Quads, and with {@link dev.hindsight.rdf.StrictLabels} Turtle
+ * and TriG.
+ */
 record LineTriples(UnaryOperator<Slice> labels) implements TripleWriter {
   static Output term(Output out, Slice term) {
     return switch (term.kind()) {

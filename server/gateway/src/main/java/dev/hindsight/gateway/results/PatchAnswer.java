@@ -14,18 +14,23 @@ public final class PatchAnswer extends Answer {
   /** The header that says in which history an answer's version lies. */
   public static final String ERA = "Hindsight-Era";
 
+  /** The last version at which the cluster, as a standby, gave up all its idempotency keys. */
+  public static final String KEYS_ENDED = "Hindsight-Keys-Ended";
+
   private static final byte[] BEGIN = Output.encode("TX .\n");
   private static final byte[] COMMIT = Output.encode("TC .\n");
 
   private final long through;
   private final long era;
+  private final long keysEnded;
   private final String endMark;
   private Predicate<Slice[]> wanted = _ -> true;
 
-  public PatchAnswer(Exchange exchange, long through, long era) {
+  public PatchAnswer(Exchange exchange, long through, long era, long keysEnded) {
     super(exchange, "application/rdf-patch");
     this.through = through;
     this.era = era;
+    this.keysEnded = keysEnded;
     endMark = exchange.parameters().flag("end-mark") ? EndMark.ofChanges(through) : "";
   }
 
@@ -82,7 +87,8 @@ public final class PatchAnswer extends Answer {
   /** An error has no version, since a client that went on from it would skip writes. */
   @Override
   Response response() {
-    return super.response().header("Hindsight-Version", through).header(ERA, era);
+    Response response = super.response().header("Hindsight-Version", through).header(ERA, era);
+    return keysEnded == 0 ? response : response.header(KEYS_ENDED, keysEnded);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.results;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
+import dev.hindsight.rdf.StrictLabels;
 import java.util.List;
 import java.util.stream.Collectors;
 

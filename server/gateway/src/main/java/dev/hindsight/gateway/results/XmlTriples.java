@@ -4,6 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.rdf.StrictLabels;
 import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import org.apache.jena.util.SplitIRI;

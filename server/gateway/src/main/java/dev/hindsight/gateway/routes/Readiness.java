@@ -134,12 +134,14 @@ public final class Readiness {
 
   private final ConcealedNames graphNames = ConcealedNames.ofGraphs();
   private final LedgerClient ledger;
+  private final Fleet fleet;
   private final Rounds brief;
 
   /** These always ask the replicas themselves, and so have their versions. */
   private final Rounds exact;
 
   public Readiness(Network network, LedgerClient ledger, Fleet fleet) {
+    this.fleet = fleet;
     this.ledger = ledger;
     exact = new Rounds(layout -> ReplicaCensus.take(network, layout));
     brief =
@@ -263,6 +265,10 @@ public final class Readiness {
                 "eras",
                 catalog.history().eras().stream()
                     .collect(Collectors.toMap(History.Era::number, History.Era::after)),
+                "level",
+                catalog.level(),
+                "gateways",
+                fleet.gateways(),
                 "graphBases",
                 graphBases,
                 "retired",

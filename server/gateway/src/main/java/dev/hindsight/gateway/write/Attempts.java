@@ -11,13 +11,16 @@ import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.ReadsChanged;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
 /**
- * Runs a write again, on a newer snapshot, until nothing that it read has changed by its commit.
+ * Runs a write again, on a newer snapshot, until nothing that it read has changed by its commit. So
+ * it does, a few times, if replicas have given up its snapshot, as they do for a dropped store.
  */
 final class Attempts {
   private static final int MAX_ATTEMPTS = 30;
+  private static final int MOST_LOST_SNAPSHOTS = 3;
   private static final long MAX_BACK_OFF_MICROS = 50_000;
 
   /** After losing so often, or so much work, a write claims the right of way. */
@@ -27,6 +30,8 @@ final class Attempts {
 
   /** See {@link ReadsChanged#isInDoubt}. */
   private boolean inDoubt;
+
+  private int lostSnapshots;
 
   private Attempts() {}
 
@@ -39,7 +44,10 @@ final class Attempts {
     Attempts attempts = new Attempts();
     try (RightOfWay rightOfWay = commits.rightOfWay()) {
 
-      return commits.unlessRepeated(() -> attempts.repeat(call, commits, rightOfWay, write));
+      return commits.unlessRepeated(
+          () ->
+              attempts.onKeptSnapshot(
+                  call, () -> attempts.repeat(call, commits, rightOfWay, write)));
     } catch (HindsightException failure) {
       if (!attempts.inDoubt) {
         throw failure;
@@ -50,6 +58,22 @@ final class Attempts {
           "an earlier attempt may or may not be applied, and the last failed: "
               + failure.getMessage(),
           failure);
+    }
+  }
+
+  /** Only a read fails so, and no read follows a commit. */
+  private long onKeptSnapshot(Call call, LongSupplier write) {
+    while (true) {
+      try {
+        return write.getAsLong();
+      } catch (HindsightException failure) {
+        if (failure.code() != ErrorCode.VERSION_GONE || ++lostSnapshots > MOST_LOST_SNAPSHOTS) {
+          throw failure;
+        }
+      }
+      Fiber.sleepNanos(1000 * MAX_BACK_OFF_MICROS * lostSnapshots);
+      call.exchange().check();
+      call.renewCatalog();
     }
   }
 

@@ -48,7 +48,7 @@ final class LoadIntake {
   private final Rights rights;
   private final Catalog catalog;
   private final PatchHomes patchHomes;
-  final PatchReplay replay;
+  final PatchRepair repair;
 
   /** Once there is one, statements are only counted. */
   final HeldRefusal refusal;
@@ -86,9 +86,9 @@ final class LoadIntake {
     this.mode = mode;
     rights = call.rights();
     catalog = call.catalog();
-    replay = new PatchReplay(rights);
+    repair = new PatchRepair(rights);
     refusal = new HeldRefusal(commits.key());
-    patchHomes = new PatchHomes(catalog, rights, replay, refusal);
+    patchHomes = new PatchHomes(catalog, rights, repair, refusal);
     this.rest = rest.withNewHomes(patchHomes::home);
     // A request that names no graph may have no statement for the store's own.
     if (mode != UploadedFiles.Mode.ADD_FORM
@@ -201,7 +201,7 @@ final class LoadIntake {
 
     // However small, a replacement or a restore is a bulk write, so that it can be rolled back.
     if (bulk != null
-        || replay.isPresent()
+        || repair.isPresent()
         || rest.stores().bulk() != 0
         || mode == UploadedFiles.Mode.REPLACE_STORE) {
       refusal.passes(() -> sinks.forEach(Sink::inlet));
@@ -232,7 +232,9 @@ final class LoadIntake {
       if (mode == UploadedFiles.Mode.ADD && call.exchange().header(Rewinds.RESTORES) != null) {
         requireEmptyCluster(pending);
       }
-      replay.describe(bulk, bulk.stores());
+      if (patch != null) {
+        repair.describe(bulk, patch.checksum());
+      }
       Rewinds.noteRestore(
           call, bulk, mode == UploadedFiles.Mode.REPLACE_STORE ? commits.store() : null);
       return mode == UploadedFiles.Mode.REPLACE_STORE
@@ -264,7 +266,7 @@ final class LoadIntake {
   /** Frees what it holds, and ends the load unless that has committed. */
   void abort() {
     patchHomes.close();
-    replay.close();
+    repair.close();
     if (patch != null) {
       patch.close();
     }

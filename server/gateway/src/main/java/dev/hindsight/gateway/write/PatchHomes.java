@@ -23,7 +23,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
 
   private final Catalog catalog;
   private final Rights rights;
-  private final PatchReplay replay;
+  private final PatchRepair repair;
   private final HeldRefusal refusal;
   private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
   private final Map<Term, Integer> names = new HashMap<>();
@@ -35,10 +35,10 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
   private int stores;
   private GraphHomes released = GraphHomes.EMPTY;
 
-  /** The replay hears of each header too, with its store. */
-  PatchHomes(Catalog catalog, Rights rights, PatchReplay replay, HeldRefusal refusal) {
+  /** The repair hears of each header too, with its store. */
+  PatchHomes(Catalog catalog, Rights rights, PatchRepair repair, HeldRefusal refusal) {
     this.refusal = refusal;
-    this.replay = replay;
+    this.repair = repair;
     this.catalog = catalog;
     this.rights = rights;
   }
@@ -51,7 +51,7 @@ final class PatchHomes implements Patch.Listener, AutoCloseable {
 
   @Override
   public void header(String name, String value) {
-    replay.header(name, value, store);
+    repair.header(name, value, store);
     if (name.equals("store")) {
       // A hidden store and a missing one look alike.
       Store named = catalog.layout().store(value);

@@ -33,7 +33,7 @@ public final class StandbyGate {
 
   public static final AsciiString TO = AsciiString.cached("Hindsight-Standby-To");
 
-  /** With a step that has no data, the address at which a promotion looks for the primary. */
+  /** With a step that has no data, where a promotion looks for the primary, with spaces between. */
   public static final AsciiString PRIMARY = AsciiString.cached("Hindsight-Standby-Primary");
 
   /** With a step that has no data, it asks for a {@link HandoverLease} for the primary. */
@@ -104,7 +104,7 @@ public final class StandbyGate {
       Map<String, Object> answer = describe(Standby.of(call.catalog()));
       String primary = call.catalog().settings().get(PRIMARY_SETTING);
       if (primary != null && call.rights().admin() == Rights.ALL) {
-        answer.put("primary", primary);
+        answer.put("primary", List.of(primary.split(" ", -1)));
       }
       if (Standby.isFollowing(call.catalog())) {
         long down = exchange.await(unwritable.get()) & call.rights().read();

@@ -219,7 +219,7 @@ public final class UploadedFiles {
                         }
                         return intake.commit(pending);
                       }));
-      intake.replay.returnKeys(call);
+      intake.repair.returnKeys(call);
       return upload.result(version);
     } finally {
       intake.abort();

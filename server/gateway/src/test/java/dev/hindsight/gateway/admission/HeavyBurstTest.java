@@ -63,8 +63,28 @@ class HeavyBurstTest {
         isLetInBehindAFlood(unknown -> resources.judgeOld(unknown, HOUR, System.nanoTime())));
   }
 
+  /** A new loop has timed too few requests to trust the wait that it foresees. */
+  @Test
+  void notEvenIfTheFirstFewWereQuick() {
+    Share quick = new Share(new Client("b"));
+    for (int query = 0; query < 3; query++) {
+      Fiber.start(
+              loops.next(),
+              () -> {
+                Fiber.join(quick);
+                return true;
+              })
+          .join();
+    }
+    assertFalse(
+        isLetInBehindAFlood(quick, _ -> resources.judgeOld(quick, HOUR, System.nanoTime())));
+  }
+
   private boolean isLetInBehindAFlood(Consumer<Share> judge) {
-    Share unknown = new Share(new Client("b"));
+    return isLetInBehindAFlood(new Share(new Client("b")), judge);
+  }
+
+  private boolean isLetInBehindAFlood(Share unknown, Consumer<Share> judge) {
     Callable<Boolean> flood =
         () -> {
           for (int query = 0; query < 390; query++) {

@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that finds no room. */
 class CallMemoryTest extends OnOneCall {
@@ -291,6 +292,30 @@ class CallMemoryTest extends OnOneCall {
     starved.abandon();
     assertEquals("gathered", askYoung(gather));
     holder.release();
+  }
+
+  @Test
+  @ExpectedToFail("Those that ran short begin again one at a time, however much room has come back")
+  void aQueryThatRanShortOnceDoesNotWaitOutAnothersTurnBesideFreeMemory() throws Exception {
+    steps =
+        call -> {
+          admit(call);
+          Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+          int[] tries = {0};
+          return call.carryThrough(
+              () -> {
+                if (tries[0]++ == 0) {
+                  throw MemoryAccount.spent();
+                }
+                return "done";
+              });
+        };
+    Permits.Permit longSort = admission.memory().ask("another", PATIENT_NANOS, false);
+    try {
+      assertEquals(200, server.send(server.request("/?timeout=2")).statusCode());
+    } finally {
+      longSort.release();
+    }
   }
 
   @Test

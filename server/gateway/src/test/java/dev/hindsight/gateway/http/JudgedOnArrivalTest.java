@@ -19,6 +19,7 @@ class JudgedOnArrivalTest {
   private void handle(Exchange exchange) {
     Fiber.charge(SLOW_STEP_NANOS);
     exchange.loop().execute(() -> awaitsBody.complete(true));
+    LockSupport.parkNanos(SLOW_STEP_NANOS);
     exchange.addForm(exchange.bytes());
     exchange.parameters().forEach((_, _) -> LockSupport.parkNanos(SLOW_STEP_NANOS));
     exchange.response().json(200, Fiber.queuedNanos());
@@ -34,6 +35,27 @@ class JudgedOnArrivalTest {
       socket.getOutputStream().write("a=b".getBytes(UTF_8));
       String reply = new String(socket.getInputStream().readAllBytes(), UTF_8);
       assertEquals("0", reply.lines().toList().getLast());
+    }
+  }
+
+  @Test
+  void norIsOneWhoseShortBodyComesInPieces() throws Exception {
+    String request =
+        """
+        POST / HTTP/1.1\r
+        Host: localhost\r
+        Connection: close\r
+        Transfer-Encoding: chunked\r
+        \r
+        2\r
+        a=\r
+        1\r
+        b\r
+        0\r
+        \r
+        """;
+    try (TestServer server = new TestServer(this::handle)) {
+      assertEquals("0", server.talk(request).lines().toList().getLast());
     }
   }
 }

@@ -336,6 +336,8 @@ public final class TermMerge implements AutoCloseable {
 
     void readTerm() {
       if (inBatch == batch.count) {
+        // A count of terms says nothing of the room that long ones take.
+        workers.checkCancelled().run();
         batch = requireNonNull(batches.next());
         inBatch = 0;
       }

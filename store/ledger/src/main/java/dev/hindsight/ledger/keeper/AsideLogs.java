@@ -1,6 +1,5 @@
 package dev.hindsight.ledger.keeper;
 
-import dev.hindsight.ledger.protocol.LogPage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -24,12 +23,7 @@ public final class AsideLogs {
   /** Passes on the records of a copy of one, up to any damage. It may change the copy. */
   public static void read(Path copy, Consumer<byte[]> reader) throws IOException {
     try (LogFolder log = new LogFolder(copy)) {
-      long cursor = 0;
-      for (boolean more = log.outline() != null; more; more = cursor != 0) {
-        LogPage page = log.read(0, cursor);
-        page.records().forEach(reader);
-        cursor = page.next();
-      }
+      log.readAll(reader);
     }
   }
 }

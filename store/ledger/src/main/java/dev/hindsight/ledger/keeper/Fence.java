@@ -6,7 +6,7 @@ import dev.hindsight.ledger.log.Position;
 import java.util.List;
 
 /**
- * A keeper's note that it has left behind an entry of one of its stores.
+ * A keeper's note that it has left behind an entry of one of its stores, or the drop of any.
  *
  * @param log the number under which the log with that entry is set aside
  */

@@ -259,15 +259,13 @@ final class Journal implements AutoCloseable {
     Outline next = requireNonNull(incoming.outline());
     long replaced = number;
     List<Fence> fences =
-        own == null
+        old == null || own == null
             ? List.of()
-            : notes.alsoKeeping(keeps).keeps().stream()
-                .flatMap(
-                    store ->
-                        own
-                            .lostIn(next, store.id(), serving.contains(store.name()))
-                            .map(lost -> new Fence(store.name(), lost, replaced))
-                            .stream())
+            : Stream.concat(
+                    notes.alsoKeeping(keeps).keeps().stream()
+                        .flatMap(store -> fenceFor(store, next, serving.contains(store.name()))),
+                    LostDrops.in(old, next, serving).stream()
+                        .flatMap(store -> fenceFor(store, next, false)))
                 .toList();
     note(notes.fencing(Stream.concat(notes.fences().stream(), fences.stream())));
     long unused = 1 + numbersIn(aside).stream().reduce(number, Math::max);
@@ -287,6 +285,12 @@ final class Journal implements AutoCloseable {
         Folders.delete(pathOf(replaced));
       }
     }
+  }
+
+  /** See {@link Outline#lostIn}. */
+  private Stream<Fence> fenceFor(Store store, Outline next, boolean heard) {
+    return requireNonNull(outline()).lostIn(next, store.id(), heard).stream()
+        .map(lost -> new Fence(store.name(), lost, number));
   }
 
   private void setAside(long replaced) throws IOException {

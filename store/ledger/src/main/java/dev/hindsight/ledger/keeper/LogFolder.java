@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,6 +169,15 @@ final class LogFolder implements AutoCloseable {
               return isBefore(files.higherKey(first), record) && records.add(record);
             });
     return new LogPage(edition, records, next.get());
+  }
+
+  void readAll(Consumer<byte[]> reader) throws IOException {
+    long cursor = 0;
+    for (boolean more = outline != null; more; more = cursor != 0) {
+      LogPage page = read(0, cursor);
+      page.records().forEach(reader);
+      cursor = page.next();
+    }
   }
 
   /** Adds the entries by which a longer log of the same lineage is ahead. */

@@ -9,6 +9,7 @@ import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,10 @@ public record Report(
   /** Of a node that has nothing but a promise. */
   public static Report empty(long promise) {
     return new Report(Notes.NONE.promising(promise), null, Map.of());
+  }
+
+  public boolean hasLog(Predicate<Outline> test) {
+    return log != null && test.test(log);
   }
 
   /** The highest era that it knows of. */

@@ -38,6 +38,13 @@ public record Lineage(List<Position> earlier, Position last) {
     return new Position(end.era(), index, end.term());
   }
 
+  /** The index of the last entry that both have. */
+  public long lastSharedIndex(Lineage other) {
+    return Stream.concat(ends().filter(other::contains), other.ends().filter(this::contains))
+        .mapToLong(Position::index)
+        .reduce(0, Math::max);
+  }
+
   /** The index of the entry that began its last era. */
   public long eraStart() {
     return 1

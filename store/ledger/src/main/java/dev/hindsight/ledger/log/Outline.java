@@ -24,9 +24,17 @@ public record Outline(Ancestry ancestry, Lineage lineage, long settled, List<Lon
     return lineage.last();
   }
 
+  public Position lastSettled() {
+    return lineage.at(settled);
+  }
+
+  public boolean lacksSettledOf(Outline other) {
+    return other.lastSettled().era() != 0 && !lineage.contains(other.lastSettled());
+  }
+
   /** See {@link FirstEra}. It is unknown until that era has settled, since it may be given up. */
   public long firstEra() {
-    if (lineage.at(settled).era() == 0) {
+    if (lastSettled().era() == 0) {
       return FirstEra.UNKNOWN;
     }
     long first =

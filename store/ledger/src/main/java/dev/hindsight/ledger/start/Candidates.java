@@ -13,6 +13,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -36,6 +38,22 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
 
   Stream<Report> reports() {
     return Stream.concat(members.values().stream(), nodes.values().stream());
+  }
+
+  /** Without the logs that give way to a {@linkplain RivalBranches rival branch}. */
+  Candidates eligible() {
+    Set<Outline> left = RivalBranches.leftBehind(this);
+    return left.isEmpty() ? this : new Candidates(without(left, members), without(left, nodes));
+  }
+
+  private static Map<String, Report> without(Set<Outline> logs, Map<String, Report> reports) {
+    Map<String, Report> rest = new TreeMap<>(reports);
+    rest.replaceAll(
+        (_, report) ->
+            report.hasLog(logs::contains)
+                ? new Report(report.notes(), null, report.applied())
+                : report);
+    return rest;
   }
 
   List<Ancestry> histories() {
@@ -72,9 +90,7 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
         && reports()
             .flatMap(report -> Stream.ofNullable(report.log()))
             .anyMatch(
-                log ->
-                    log.lineage().at(log.settled()).era() > history.name()
-                        && !log.ancestry().covers(history));
+                log -> log.lastSettled().era() > history.name() && !log.ancestry().covers(history));
   }
 
   /** The log to go on from, or none for a new cluster. It throws if only an operator can choose. */
@@ -136,10 +152,9 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
         .max(
             Comparator.<Outline, Boolean>comparing(
                     log -> !isReplaced(log.ancestry()) && hasHadALeader(log))
-                .thenComparingLong(log -> log.lineage().at(log.settled()).era())
+                .thenComparingLong(log -> log.lastSettled().era())
                 .thenComparingLong(Outline::settled))
-        .map(log -> log.lineage().at(log.settled()))
-        .filter(executed -> executed.era() != 0 && !candidate.outline.lineage().contains(executed))
+        .filter(candidate.outline::lacksSettledOf)
         .isEmpty();
   }
 

@@ -190,7 +190,9 @@ public final class ColdStart {
   private CompletableFuture<Hearing> hear(
       Candidates all, Set<String> unwritable, Map<String, GatewayReport> marks, StartOrder order) {
     Candidates heard = RivalClusters.keepOne(all);
-    return fetch(heard.best(order))
+    int level = setup.network().level();
+    Candidates eligible = level < RivalBranches.LEVEL ? heard : heard.eligible();
+    return fetch(eligible.best(order))
         .thenApply(
             best -> {
               fetched = best;
@@ -205,7 +207,7 @@ public final class ColdStart {
                       HighWaterMark.of(last.catalog()),
                       registered,
                       setup.lessorsAmong(registered),
-                      heard.ledgerLooksIntact(setup.members().size()),
+                      eligible.ledgerLooksIntact(setup.members().size()),
                       order.nodesGivenUp(last.catalog().layout()));
               return new Hearing(
                   heard,
@@ -214,7 +216,8 @@ public final class ColdStart {
                   best.outline,
                   best.stages,
                   ofGateways,
-                  order.excusingOnly(node -> !isOnlyAGateway(node) || ofGateways.mayHoldUp(node)));
+                  order.excusingOnly(node -> !isOnlyAGateway(node) || ofGateways.mayHoldUp(node)),
+                  level);
             });
   }
 

@@ -37,6 +37,7 @@ import java.util.stream.Stream;
  * @param unused replica nodes that the log knows nothing of, so that a later log may have moved
  *     stores to them
  * @param stages what the log leads through, from its last settled entry to its end
+ * @param level the cluster's, as far as the nodes that were heard know it
  */
 record Hearing(
     Candidates heard,
@@ -45,7 +46,8 @@ record Hearing(
     Outline best,
     List<Stage> stages,
     GatewayHearing gateways,
-    StartOrder order) {
+    StartOrder order,
+    int level) {
   /** A forced start skips so many versions, up to a thousand times, past any that it cannot see. */
   static final long SKIP = 1_000_000_000;
 
@@ -122,7 +124,7 @@ record Hearing(
   void requireEnough() {
     // Where keepers have moved, finding them is the better advice.
     if (best.last().era() == 0 && (isForced() || !hasMoved())) {
-      commits().requireNoneAhead();
+      commits().requireNoneAhead(_ -> false);
     }
     if (isForced()) {
       waived();
@@ -144,13 +146,23 @@ record Hearing(
                   String.join(", ", strangers), names(layout().liveStores().stream(), " or ")));
     }
     if (!isForced()) {
-      commits().requireNoneAhead();
+      commits().requireNoneAhead(this::isOfALostBranch);
     }
     if (mayMissALaterLog()) {
       requireNoGatewayAhead();
       requireGatewaysToVouch();
     }
     gateways.requireEnoughToSeal();
+  }
+
+  /**
+   * Whether no log that is still to come could give a node's commits a place in this one. Waiting
+   * is then of no use, and the node fences its stores.
+   */
+  private boolean isOfALostBranch(String node) {
+    return level >= RivalBranches.LEVEL
+        && (commits().keepsARivalBranch(node)
+            || (isSurelyLatest() && !commits().isAheadInAnUnknownShard(node)));
   }
 
   /** Whether keepers that have not restarted make a quorum, so that no later entry has settled. */
@@ -429,9 +441,9 @@ record Hearing(
   }
 
   /** The first entry of the new era. */
-  List<Command> begin(long era, int level, RandomGenerator random) {
+  List<Command> begin(long era, int firstLevel, RandomGenerator random) {
     if (!isForced()) {
-      return List.of(new Command.Begin(era, level, null));
+      return List.of(new Command.Begin(era, firstLevel, null));
     }
     long furthest =
         Stream.concat(
@@ -456,7 +468,7 @@ record Hearing(
     Ancestry ancestry = new Ancestry(era, furthest + random.nextLong(SKIP, 1_000 * SKIP), replaced);
     Command.Fork fork = new Command.Fork(ancestry, roster, waived, order.settings());
     return Stream.<Command>concat(
-            Stream.of(new Command.Begin(era, level, fork)),
+            Stream.of(new Command.Begin(era, firstLevel, fork)),
             roster.keepers().keySet().stream()
                 .filter(commits()::hasReplicaAhead)
                 .map(store -> new Command.Fence(store, Position.NONE, false)))

@@ -13,6 +13,7 @@ import dev.hindsight.ledger.log.Outline;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 
 /**
  * Compares the commits in the replicas' folders with the best log.
@@ -25,8 +26,9 @@ record ReplicaCommits(Map<String, Report> reports, Outline best, Catalog catalog
    * A replica applies only what has settled. So if one is ahead of the best log, keepers have lost
    * entries, or the log is from before there were keepers.
    */
-  void requireNoneAhead() {
-    List<String> ahead = reports.keySet().stream().filter(this::isAhead).toList();
+  void requireNoneAhead(Predicate<String> excused) {
+    List<String> ahead =
+        reports.keySet().stream().filter(this::isAhead).filter(excused.negate()).toList();
     if (!ahead.isEmpty()) {
       throw new HindsightException(
           ErrorCode.NOT_READY,
@@ -43,6 +45,11 @@ record ReplicaCommits(Map<String, Report> reports, Outline best, Catalog catalog
     return isAhead(node, _ -> true);
   }
 
+  /** No replica opens the folder of such a shard, so none would fence its store. */
+  boolean isAheadInAnUnknownShard(String node) {
+    return isAhead(node, shard -> shard >= catalog.layout().shards().size());
+  }
+
   private boolean isAhead(String node, IntPredicate shards) {
     Report report = reports.get(node);
     return report != null
@@ -53,6 +60,12 @@ record ReplicaCommits(Map<String, Report> reports, Outline best, Catalog catalog
                     lacks(folder.getKey(), folder.getValue())
                         && (best.last().era() == 0
                             || !isOfAnotherHistory(report, folder.getKey(), folder.getValue())));
+  }
+
+  /** Then the log with its commits has been heard, and has given way: see {@link RivalBranches}. */
+  boolean keepsARivalBranch(String node) {
+    return requireNonNull(reports.get(node))
+        .hasLog(log -> log.ancestry().name() == best.ancestry().name() && best.lacksSettledOf(log));
   }
 
   /** Whether an earlier forced start accounts for a commit that the log lacks. */

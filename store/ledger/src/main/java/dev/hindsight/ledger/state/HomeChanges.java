@@ -121,11 +121,8 @@ final class HomeChanges {
     addWithinLimits(List.of(new HomeChange(version, store, kind, Term.integer(earlier))));
   }
 
-  void addReplay(long version, int store, VersionSpan writes) {
-    addWithinLimits(
-        List.of(
-            new HomeChange(
-                version, store, HomeChange.Kind.REPLAYED, Term.string(writes.toString()))));
+  void addRepair(long version, int store, HomeChange.Kind kind, VersionSpan writes) {
+    addWithinLimits(List.of(new HomeChange(version, store, kind, Term.string(writes.toString()))));
   }
 
   private void addWithinLimits(List<HomeChange> changes) {

@@ -59,16 +59,17 @@ final class StoreLosses {
             && books.settled.rewound(1L << store, liveIn(books.catalog.layout()), version)) {
           books.homeChanges.addRewind(books.catalog.version(), store, Kind.REWOUND, version);
         }
-      } else if (operation instanceof StoreOperation.Replay(int store, long after, long through)) {
-        books.homeChanges.addReplay(
-            books.catalog.version(), store, new VersionSpan(after, through));
-      } else if (operation instanceof Standby.Step(Standby from, Standby to)
-          && apply()
-          && from != null
-          && from.version() != to.version()
-          && to.keysThrough() == Standby.NOTHING
-          && !to.isRetired()) {
-        // It leaves a history that its primary may have lost.
+      } else if (operation instanceof StoreOperation.Repair repair) {
+        books.homeChanges.addRepair(
+            books.catalog.version(),
+            repair.store(),
+            switch (repair.kind()) {
+              case REPLAY -> Kind.REPLAYED;
+              case AMENDED_REPLAY -> Kind.AMENDED;
+              case UNDELETE -> Kind.UNDELETED;
+            },
+            new VersionSpan(repair.after(), repair.through()));
+      } else if (operation instanceof Standby.Step step && apply() && step.endsKeys()) {
         books.settled.forgetKeys();
       }
     }

@@ -317,7 +317,10 @@ final class WriteRules {
   }
 
   private void advanceTo(Catalog next) {
-    if (next.homes().hasGrownFrom(books.catalog.homes())) {
+    GraphHomes before = books.catalog.homes();
+    if (books.catalog.level() >= Release.SECOND_LEVEL
+        ? next.homes().hasChangedFrom(before)
+        : next.homes().hasGrownFrom(before)) {
       books.recent.addGraph(next.version());
     }
     books.catalog = next;

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -86,6 +87,24 @@ class LedgerStateTest {
 
   private static void assertCommitted(Outcome outcome) {
     assertInstanceOf(Outcome.Committed.class, outcome);
+  }
+
+  @Test
+  void aNameThatAStoreTakesFromAnotherConflictsWithAReadOfItsNames() {
+    assertCommitted(amend(new Change.RaiseLevel(2)));
+    Function<Integer, Command> takeBy =
+        store ->
+            Writes.commit(
+                CommitRecord.builder()
+                    .surveyed(Set.of(1 - store), GraphHomes.EMPTY.listing(iri("g"), store))
+                    .build(Writes.id(version())),
+                List.of());
+    assertCommitted(execute(takeBy.apply(1)));
+    assertCommitted(update(version(), ReadSet.graphNamesOf(0)));
+    long read = version();
+    assertCommitted(execute(takeBy.apply(0)));
+    assertRefused(Reason.READ_CHANGED, update(read, ReadSet.graphNamesOf(0)));
+    assertCommitted(update(version(), ReadSet.graphNamesOf(0)));
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.security.auth.module.UnixSystem;
 import dev.hindsight.conformance.Programs;
+import dev.hindsight.conformance.TestCluster;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,7 +58,12 @@ final class Browser implements AutoCloseable {
     options.setExperimentalOption(
         "prefs", Map.of("download.default_directory", downloads.toString()));
     options.setCapability("goog:loggingPrefs", Map.of("browser", "ALL"));
-    service = new ChromeDriverService.Builder().usingDriverExecutable(chromedriver).build();
+    // Left to itself, it may take a port that another test's cluster has yet to listen on.
+    service =
+        new ChromeDriverService.Builder()
+            .usingDriverExecutable(chromedriver)
+            .usingPort(TestCluster.freePorts())
+            .build();
     service.start();
     driver = new RemoteWebDriver(service.getUrl(), options, false);
   }

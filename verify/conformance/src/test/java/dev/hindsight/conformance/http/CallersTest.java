@@ -173,6 +173,9 @@ class CallersTest extends OnSmallCluster {
     assertTrue(Instant.parse(end).isBefore(Instant.now().plusSeconds(86_402)), end);
     assertEquals(end, order(daily, "endless", "").ok().json().get("expires").asText());
 
+    make(root, "last", ", 'expires': '" + Instant.MAX + "'").query(ASK).ok();
+    assertTrue(root.get("/tokens").ok().body().contains("last"));
+
     Client brief = make(root, "brief", ", 'expires': '1s'");
     await(() -> brief.query(ASK).status() == 401);
     assertTrue(brief.query(ASK).body().contains("expired"));

@@ -96,17 +96,20 @@ class LoneWitnessTest {
 
   /** Gives the patches with the writes that it undoes. */
   private List<SavedWrites.Patch> salvage(SmallCluster cluster, String store) throws IOException {
-    Salvage salvage =
-        new Salvage(
-            cluster.networks.start("salvor"),
-            cluster.ledger(),
-            List.of("hub"),
-            SmallCluster.NODES,
-            store,
-            folder.resolve("export"));
+    Salvage salvage = salvageOf(cluster, store);
     assertEquals(List.of(), salvage.export().losses());
     salvage.load();
     return salvage.save(true).patches();
+  }
+
+  private Salvage salvageOf(SmallCluster cluster, String store) {
+    return new Salvage(
+        cluster.networks.start("salvor"),
+        cluster.ledger(),
+        List.of("hub"),
+        SmallCluster.NODES,
+        store,
+        folder.resolve("export"));
   }
 
   private static void assertRefused(String cause, Client.Reply reply) {
@@ -263,14 +266,18 @@ class LoneWitnessTest {
     }
   }
 
-  /** The store may be gone or fenced, but its data may not be served. */
+  /** Its data is not served until a salvage, which takes it away. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void withNoLaterWriteThatDropComesBackWithTheWaivedStore() throws Exception {
     try (SmallCluster cluster = afterADropThatOnlyAWaivedStoreKept(false)) {
-      if (!endWaiver(cluster).equals(List.of("c"))) {
-        assertEquals(List.of(), cluster.gateway().rows(ALL));
-      }
+      SmallCluster.await(() -> endWaiver(cluster).equals(List.of("c")));
+      assertRefused("cluster salvage c", cluster.partlyReadyGateway().query(ALL));
+      Salvage salvage = salvageOf(cluster, "c");
+      Salvage.Findings found = salvage.export();
+      assertTrue(found.losses().toString().contains("was dropped"), found::toString);
+      assertTrue(found.mayDiscard());
+      salvage.load();
+      assertEquals(List.of(), cluster.gateway().rows(ALL));
     }
   }
 

@@ -249,6 +249,32 @@ class PatchesTest extends OnSmallCluster {
     assertEquals(Set.of(), export());
   }
 
+  @ParameterizedTest
+  @CsvSource({"n1:2, csv", "n1:2, tsv", "n1:2, ttl", "n1:2, nt", "hex-6e, tsv", "hex-6e, nt"})
+  void theLabelThatAnyAnswerGivesNamesItsNode(String stored, String format) {
+    client.send("POST", "/load", TYPE, "A <_:%s> <urn:p> \"v\" .\n".formatted(stored)).ok();
+    String all = format.endsWith("sv") ? "SELECT ?s { ?s ?p ?o }" : "CONSTRUCT WHERE { ?s ?p ?o }";
+    String answer = client.get("/sparql?format=" + format + "&query=" + Client.encode(all)).body();
+    String label = answer.substring(answer.indexOf("_:")).split("\\s", 2)[0];
+
+    String ofNode = "/sparql?format=csv&query=" + Client.encode("SELECT ?o { ?s ?p ?o }");
+    assertEquals("o\r\nv\r\n", client.get(ofNode + "&$s=" + Client.encode(label)).ok().body());
+    client.send("POST", "/load", TYPE, "D %s <urn:p> \"v\" .\n".formatted(label)).ok();
+    assertEquals(Set.of(), export());
+  }
+
+  @Test
+  void anExportWithAColonInALabelLoads() {
+    client.send("POST", "/load", TYPE, "A _:n:1 <urn:p> _:n:1 .\n").ok();
+    client.send("POST", "/load", "application/n-quads", client.get("/data").ok().body()).ok();
+    String loops =
+        "/sparql?format=csv&query=" + Client.encode("SELECT (COUNT(*) AS ?n) { ?s ?p ?s }");
+    assertEquals("n\r\n2\r\n", client.get(loops).ok().body());
+    client.send("POST", "/load", TYPE, "D _:n:1 <urn:p> _:n:1 .\n").ok();
+    String rest = client.get("/data").ok().body();
+    assertEquals(1, RDFParser.fromString(rest, Lang.NQUADS).toDatasetGraph().stream().count());
+  }
+
   @Test
   void anArchivesPatchesOfOneNumberKeepTheirOrder() throws IOException {
     assertAppliesAsArchived("2027-01-09-%s.rdfp", "2027-01-09-%s.rdfp");

@@ -2,6 +2,7 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -14,10 +15,9 @@ import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.HandoverLease;
 import dev.hindsight.gateway.write.StandbyGate;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,10 +85,12 @@ class PromotionTest extends OnTwoClusters {
   void soDoesOneWhoseGatewayAnswersWithoutItsLedger() throws Exception {
     attach();
     first.stopLedger();
-    try (var _ = Clock.hurry(10)) {
+    try (var _ = Clock.hurry(10);
+        Socket closed = new Socket()) {
       assertEquals(1, run(other, "promote"));
-      first.stopGateways();
-      assertEquals(1, run(other, "promote", "--primary", primary.url()));
+      String lost = "http://127.0.0.1:" + closedPort(closed);
+      movePrimaryTo(lost);
+      assertEquals(1, run(other, "promote", "--primary", lost));
       assertEquals("409 STANDBY", write(other, 1).problem());
       assertEquals(0, run(other, "promote"));
     }
@@ -103,7 +104,7 @@ class PromotionTest extends OnTwoClusters {
         MockServer.start(
             exchange -> {
               if (ready.get()) {
-                passToPrimary(exchange, UnaryOperator.identity());
+                Proxies.pass(exchange, primary);
               } else {
                 exchange.sendResponseHeaders(503, -1);
                 exchange.close();
@@ -123,43 +124,111 @@ class PromotionTest extends OnTwoClusters {
     }
   }
 
-  /** The proxy stands in for release 0.4.0, which takes a retired cluster for a plain standby. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soDoesABalancerThatTakesAConnectionAndClosesIt() throws Exception {
+    attach();
+    try (MockServer balancer = MockServer.start(HttpExchange::close);
+        var _ = Clock.hurry(10)) {
+      movePrimaryTo(balancer.address());
+      Shell refused = Shell.run("promote", "--url", other.url());
+      assertEquals(1, refused.status());
+      assertTrue(refused.error().contains("--leave-primary"), refused::error);
+    }
+    assertEquals("409 STANDBY", write(other, 1).problem());
+  }
+
+  @Test
+  void aPrimaryIsFoundAtItsOtherGatewaysIfTheBackupsOwnIsGone() throws Exception {
+    first.gatewayAddresses = List.of(primary.url());
+    AtomicBoolean gone = new AtomicBoolean();
+    try (MockServer usual =
+        MockServer.start(
+            exchange -> {
+              if (gone.get()) {
+                exchange.sendResponseHeaders(404, -1);
+                exchange.close();
+              } else {
+                Proxies.pass(exchange, primary);
+              }
+            })) {
+      assertEquals(0, Shell.run("backup", "--url", usual.address(), saved).status());
+      attachToSaved();
+      gone.set(true);
+      write(primary, 1).ok();
+      assertEquals(0, run(other, "promote"));
+    }
+    assertEquals("409 STANDBY", write(primary, 2).problem());
+    assertEquals(lastExport(), export(other));
+  }
+
+  /** The step is the one that it makes for a primary which has restarted since the backup. */
+  @Test
+  void anInterruptedPromotionGoesOnWithABackupThatItHasOvertaken() throws Exception {
+    write(primary, 1).ok();
+    attach();
+    String from = other.get("/standby").json().get("state").asText();
+    Standby held = Standby.parse(from);
+    long later = held.version() + 1;
+    other
+        .with(StandbyGate.FROM.toString(), from)
+        .with(
+            StandbyGate.TO.toString(),
+            Standby.text(new Standby(true, held.era() + 1, later, later, held.millis())))
+        .send("POST", "/standby")
+        .ok();
+    assertEquals(0, promoteAlone());
+    assertEquals(later, other.get("/standby").json().get("through").asLong());
+  }
+
+  /** Keeps a port that takes no connections, and that nothing else can take. */
+  private static int closedPort(Socket keeper) throws IOException {
+    keeper.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+    return keeper.getLocalPort();
+  }
+
+  /** Tells the standby another address for its primary. */
+  private void movePrimaryTo(String url) {
+    String state = other.get("/standby").json().get("state").asText();
+    other
+        .with(StandbyGate.FROM.toString(), state)
+        .with(StandbyGate.TO.toString(), state)
+        .with(StandbyGate.PRIMARY.toString(), url)
+        .send("POST", "/standby")
+        .ok();
+  }
+
+  @Test
   void aRetiredPrimaryOfAnEarlierReleaseGivesNoOldAnswers() throws Exception {
     attach();
-    String plain = Standby.text(new Standby(true, 1, 1, 1, 0));
-    try (MockServer earlier = MockServer.start(exchange -> passToPrimary(exchange, _ -> plain))) {
+    write(primary, 0).ok();
+    try (MockServer earlier = Proxies.ofEarlierRelease(primary)) {
       run(other, "promote", "--primary", earlier.address());
     }
     assertFalse(
         write(other, 1).status() == 200 && primary.query("ASK { ?s ?p ?o }").status() == 200,
         "the old primary answers without the new one's write");
+    assertEquals("409 STANDBY", write(primary, 2).problem());
+    assertEquals(export(primary), export(other));
+
+    first.stopGateways();
+    assertEquals(0, run(other, "promote", "--leave-primary"));
+    assertFalse(other.get("/standby").json().get("standby").asBoolean());
   }
 
-  /** Passes a request on, with a change to the state that it asks for. */
-  private void passToPrimary(HttpExchange exchange, UnaryOperator<String> state)
-      throws IOException {
-    String header = StandbyGate.TO.toString();
-    String to = exchange.getRequestHeaders().getFirst(header);
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(primary.url()).resolve(exchange.getRequestURI()))
-            .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.noBody());
-    exchange
-        .getRequestHeaders()
-        .getOrDefault("Accept", List.of())
-        .forEach(type -> request.header("Accept", type));
-    if (to != null) {
-      request.header(header, state.apply(to));
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norDoesOneThatReturnsAfterThePromotion() throws Exception {
+    attach();
+    assertEquals(0, promoteAlone());
+    write(other, 1).ok();
+    try (MockServer earlier = Proxies.ofEarlierRelease(primary)) {
+      run(other, "promote", "--primary", earlier.address());
     }
-    try (exchange;
-        HttpClient http = HttpClient.newHttpClient()) {
-      var reply = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray()).join();
-      exchange.getResponseHeaders().putAll(reply.headers().map());
-      exchange.getResponseHeaders().remove("Content-Length");
-      exchange.sendResponseHeaders(reply.statusCode(), 0);
-      exchange.getResponseBody().write(reply.body());
-    }
+    assertEquals("409 STANDBY", write(primary, 2).problem());
+    assertNotEquals(
+        200,
+        primary.query("ASK { ?s ?p ?o }").status(),
+        "the old primary answers without the new one's write");
   }
 
   @Test
@@ -264,12 +333,13 @@ class PromotionTest extends OnTwoClusters {
     attach();
     Client unaware = second.gateway();
     Client idle = first.gateway();
+    cacheAnAnswer();
     assertEquals(0, run(other, "promote"));
     assertEquals("503 NOT_READY", primary.get("/ready?stores=any").problem());
     // A gateway that did not see the handover cannot tell how long ago that was.
     assertEquals("409 STANDBY", idle.query("ASK { ?s ?p ?o }").problem());
     write(unaware, 0).ok();
-    assertEquals("409 STANDBY", primary.query("ASK { ?s ?p ?o }").problem());
+    assertPrimaryRefusesReads();
     SmallCluster.await(
         () -> !second.ledger().snapshot().join().settings().containsKey(HandoverLease.SETTING));
   }
@@ -278,17 +348,12 @@ class PromotionTest extends OnTwoClusters {
   void aPrimaryThatIsRetiredAfterThePromotionGivesNoOldAnswers() throws Exception {
     attach();
     Client unaware = first.gateway();
-    for (int cached = 0; cached < 3; cached++) {
-      primary.query("ASK { ?s ?p ?o }").ok();
-    }
+    cacheAnAnswer();
     assertEquals(0, promoteAlone());
     assertEquals(0, run(other, "promote"));
     write(other, 0).ok();
     assertEquals("409 STANDBY", write(unaware, 1).problem());
-    assertEquals("409 STANDBY", primary.query("ASK { ?s ?p ?o }").problem());
-    for (String read : List.of("/data", "/data?graph=urn:g", "/changes?wait=1&since=" + newest())) {
-      assertEquals("409 STANDBY", primary.get(read).problem());
-    }
+    assertPrimaryRefusesReads();
     assertEquals("503 NOT_READY", primary.get("/ready?stores=any").problem());
     assertEquals(0, run(primary, "backup", folder.resolve("last")));
 
@@ -336,6 +401,19 @@ class PromotionTest extends OnTwoClusters {
             .anyMatch(
                 line -> line.matches("H (?!(version|time|store|key|graph|prefix|released) ).*")),
         write);
+  }
+
+  private void cacheAnAnswer() {
+    for (int cached = 0; cached < 3; cached++) {
+      primary.query("ASK { ?s ?p ?o }").ok();
+    }
+  }
+
+  private void assertPrimaryRefusesReads() {
+    assertEquals("409 STANDBY", primary.query("ASK { ?s ?p ?o }").problem());
+    for (String read : List.of("/data", "/data?graph=urn:g", "/changes?wait=1&since=" + newest())) {
+      assertEquals("409 STANDBY", primary.get(read).problem());
+    }
   }
 
   /** A retired primary answers only reads that name their version. */

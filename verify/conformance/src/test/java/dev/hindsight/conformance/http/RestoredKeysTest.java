@@ -7,6 +7,7 @@ import dev.hindsight.gateway.write.ReturningKeys;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -37,6 +38,26 @@ class RestoredKeysTest extends OnTwoClusters {
       keyed(cluster, 2).ok();
       assertEquals(4, export(cluster).size());
       assertEquals(400, write(cluster, 3).status(), "half of it is left");
+    }
+  }
+
+  @Test
+  void andSoItDoesAfterARestoreFromABackupOfTheStandby() throws Exception {
+    Path ofStandby = folder.resolve("of-standby");
+    keyed(primary, 1).ok();
+    attach();
+    assertEquals(0, run(other, "backup", ofStandby));
+    dropStoreB(first);
+    addStoreB(first, primary);
+    save();
+    assertEquals(0, promoteAlone());
+    assertEquals(0, run(other, "backup", ofStandby));
+    try (SmallCluster third = new SmallCluster(folder.resolve("third"))) {
+      Client restored = third.gateway();
+      assertEquals(0, run(restored, "restore", ofStandby));
+      assertEquals(List.of(), export(restored));
+      keyed(restored, 1).ok();
+      assertEquals(1, export(restored).size());
     }
   }
 

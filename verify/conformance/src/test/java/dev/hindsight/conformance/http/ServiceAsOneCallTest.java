@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
+import dev.hindsight.gateway.http.Json;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URLDecoder;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However many requests a SERVICE takes, it gives what one call with its own pattern would. */
 class ServiceAsOneCallTest extends OnSmallCluster {
@@ -59,6 +62,7 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   private Client allowing;
   private volatile Model remote;
   private volatile int cap;
+  private volatile boolean announcesCap;
   private volatile String type;
 
   /** Null stands for the status 503. */
@@ -78,6 +82,7 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   @BeforeEach
   void mendEndpoint() {
     cap = Integer.MAX_VALUE;
+    announcesCap = false;
     type = "application/sparql-results+json";
     answers = this::evaluate;
   }
@@ -87,6 +92,11 @@ class ServiceAsOneCallTest extends OnSmallCluster {
       String form = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
       byte[] body = answers.apply(URLDecoder.decode(form.substring("query=".length()), UTF_8));
       exchange.getResponseHeaders().set("Content-Type", type);
+      if (announcesCap
+          && body != null
+          && Json.read(body, JsonNode.class).at("/results/bindings").size() == cap) {
+        exchange.getResponseHeaders().set("X-SPARQL-MaxRows", Integer.toString(cap));
+      }
       exchange.sendResponseHeaders(body == null ? 503 : 200, 0);
       exchange.getResponseBody().write(body == null ? new byte[0] : body);
     }
@@ -564,10 +574,59 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         rows("SELECT ?s { VALUES ?o { 'NaN'^^xsd:double 7 } SERVICE <E> { ?s :p ?o } }"));
   }
 
+  @Test
+  void aComputedTextWithAnAccentFindsItsRowAtAnEndpointWithACap() {
+    cap = 10;
+    assertAccentedTextFindsItsRow();
+  }
+
+  /** Virtuoso does so. */
+  @Test
+  void aCapThatAHeaderAnnouncesIsWorkedAroundLikeASilentOne() {
+    cap = 10;
+    announcesCap = true;
+    assertAccentedTextFindsItsRow();
+    assertEquals(
+        30,
+        rows("SELECT ?l { VALUES ?s { %s } SERVICE <E> { ?s :label ?l } }"
+                .formatted(each(30, ":s# ")))
+            .size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"é", "日本", "β-blocker (oral)", "x😀y", "a.c [é]+ $\\\\", "é\\n1\\n"})
+  void soDoesAnyTextAmongLookalikes(String text) {
+    String other = text.replaceAll("[^ -~]", "ü");
+    hold(
+        ":a :label '%s'@fr . :b :label '%s' . ".formatted(text, other)
+            + each(50, ":s# :label 'é#x' ."));
+    answers = query -> query.matches("\\p{ASCII}*") ? evaluate(query) : null;
+    cap = 10;
+    assertEquals(
+        List.of("urn:a"),
+        rows(
+            "SELECT ?s { VALUES ?n { '%s' } SERVICE <E> { ?s :label ?l BIND(STR(?l) AS ?n) } }"
+                .formatted(text)));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soDoesATextWithNoAsciiAmongManySuch() {
+    hold(":a :label '日本'@ja . " + each(50, ":s# :label '中国'@ja ."));
+    cap = 10;
+    assertEquals(
+        List.of("urn:a"),
+        rows("SELECT ?s { VALUES ?n { '日本' } SERVICE <E> { ?s :label ?l BIND(STR(?l) AS ?n) } }"));
+  }
+
   /** Virtuoso matches no computed text beyond ASCII, and a function of one can crash it. */
   @Test
   void aComputedTextWithAnAccentFindsItsRow() {
-    hold(":a :label 'Paracétamol'@fr . :b :label 'Aspirine'@fr . :c :label 'é' .");
+    assertAccentedTextFindsItsRow();
+  }
+
+  private void assertAccentedTextFindsItsRow() {
+    hold(":a :label 'Paracétamol'@fr . :b :label 'Aspirine'@fr . " + each(50, ":s# :label 'é#' ."));
     answers = text -> text.contains("é") ? null : evaluate(text);
     assertEquals(
         List.of("urn:a", "urn:b"),

@@ -10,6 +10,7 @@ import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.core.LeakCheck;
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Policy;
@@ -26,6 +27,7 @@ import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
+import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
@@ -75,6 +77,9 @@ final class SmallCluster implements AutoCloseable {
   /** How later gateways reach the ledger. */
   UnaryOperator<Network> toLedger = UnaryOperator.identity();
 
+  /** How queries reach the shards of later replicas. */
+  UnaryOperator<ShardViews> toShards = UnaryOperator.identity();
+
   /** Which of the ledger's own requests get through. */
   volatile LocalNetworks.Filter fromLedger = (_, _, _) -> true;
 
@@ -95,9 +100,21 @@ final class SmallCluster implements AutoCloseable {
     this(folder, running, LAYOUT);
   }
 
+  /** As a cluster of release 0.4.0 whose upgrade is not finished. */
+  static SmallCluster atFirstLevel(Path folder) {
+    SmallCluster cluster = new SmallCluster(folder, NODES, LAYOUT, Release.FIRST_LEVEL);
+    cluster.awaitLedger();
+    return cluster;
+  }
+
   SmallCluster(Path folder, List<String> running, Layout layout) {
+    this(folder, running, layout, 0);
+  }
+
+  private SmallCluster(Path folder, List<String> running, Layout layout, int knownLevel) {
     this.folder = folder;
     hub = networks.start("hub");
+    hub.learnLevel(knownLevel);
     member =
         keep(
             LedgerServer.start(
@@ -120,7 +137,8 @@ final class SmallCluster implements AutoCloseable {
             ReplicaServer.start(
                 folder.resolve(node), network, keep(RemoteLedger.connect(network, HUB)), HUB));
     replicas.put(node, replica);
-    FragmentService fragments = FragmentService.start(network, replica, LeakCheck.EXPIRING);
+    FragmentService fragments =
+        FragmentService.start(network, toShards.apply(replica), LeakCheck.EXPIRING);
     leaks.excuseVersionsIf(() -> networks.hasStoppedAny() || fragments.openCursors() > 0);
     KeyFilterService.start(network, replica);
     keep(SegmentService.start(network, replica, folder.resolve(node + "-extracts")));
@@ -294,6 +312,9 @@ final class SmallCluster implements AutoCloseable {
     member.close();
   }
 
+  /** What its gateways say that all their addresses are. */
+  volatile List<String> gatewayAddresses = List.of("http://127.0.0.1:1", "http://127.0.0.1:2");
+
   LedgerClient ledger() {
     return keep(RemoteLedger.connect(networks.start("operator-" + parts.size()), HUB));
   }
@@ -316,7 +337,7 @@ final class SmallCluster implements AutoCloseable {
 
     @Override
     public List<String> gateways() {
-      return List.of("http://127.0.0.1:1", "http://127.0.0.1:2");
+      return gatewayAddresses;
     }
 
     @Override

@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.Writer;
@@ -201,6 +203,29 @@ class StandbyTest extends OnTwoClusters {
         .ok();
     save();
     assertEquals(0, promoteAlone());
+    assertSameHomes();
+  }
+
+  @Test
+  void aLaterBaseLeadsPastAGraphWhoseStoreTheBackupDoesNotName() throws Exception {
+    first.close();
+    first = SmallCluster.atFirstLevel(folder.resolve("upgrading"));
+    primary = first.gateway();
+    insert(primary, "b", "urn:g").ok();
+    dropStoreB(first);
+    attach();
+    addStoreB(first, primary);
+    primary.update("INSERT DATA { <urn:s> <urn:p> 1 GRAPH <urn:g> { <urn:s> <urn:p> 2 } }").ok();
+    save();
+    assertEquals(1, promoteAlone());
+
+    first.ledger().amend(new Change.RaiseLevel(Release.SECOND_LEVEL)).join();
+    dropStoreB(first);
+    addStoreB(first, primary);
+    insert(primary, "b", "urn:g").ok();
+    save();
+    assertEquals(0, promoteAlone());
+    assertEquals(export(primary), export(other));
     assertSameHomes();
   }
 

@@ -286,7 +286,18 @@ class UndoRunbookTest extends OnTwoClusters {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aReplayWithNoRowsKeepsTheDeletesThatFoundNothing() throws IOException {
+    load("good", false);
+    primary.update("INSERT DATA { <urn:s> <urn:deleted> 1 }").ok();
+    List<Long> bad = List.of(load("older", true), load("newer", true));
+    primary.update("DELETE DATA { <urn:s> <urn:deleted> 1 }").ok();
+    for (long version : bad.reversed()) {
+      runSection("Roll the store back", "a", version);
+    }
+    assertOnlyTheGoodLoadIsLeft();
+  }
+
+  @Test
   void aDeleteAndThenALaterReplacementAreUndone() throws IOException {
     load("good", false);
     long delete = version(primary.update("DELETE WHERE { ?s ?p ?o }"));
@@ -310,9 +321,106 @@ class UndoRunbookTest extends OnTwoClusters {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anUndeleteDoesNotReviveAnUndoneLoad() throws IOException {
     undoADeleteAndThenAnEarlierLoad("Add the deleted quads again");
+  }
+
+  private String repairPatch(String option, long bad) {
+    return Shell.run("changes", "--store", "a", option, bad, "--url", primary.url()).out();
+  }
+
+  private long loadPatch(String patch) {
+    return version(primary.send("POST", "/load", PATCH, patch));
+  }
+
+  private void assertUndoingChangesNothingElse(long load) throws IOException {
+    List<String> wanted =
+        export(primary).stream().filter(quad -> !quad.contains("urn:bad")).toList();
+    runSection("Roll the store back", "a", load);
+    assertEquals(wanted, export(primary));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--undelete", "--replay-after"})
+  void aPatchThatIsEditedOrLoadedAgainAfterADeleteOutlastsLaterRepairs(String option)
+      throws IOException {
+    String delete = "DELETE WHERE { <urn:s> <urn:p> ?o }";
+    for (boolean edited : List.of(true, false)) {
+      primary.update("INSERT DATA { <urn:s> <urn:p> <urn:one> }").ok();
+      long load = load("bad", false);
+      long bad =
+          option.equals("--undelete") ? version(primary.update(delete)) : load("worse", false);
+      if (option.equals("--replay-after")) {
+        primary.update("INSERT DATA { <urn:s> <urn:p> <urn:one> }").ok();
+      }
+      String patch = repairPatch(option, bad);
+      if (option.equals("--replay-after")) {
+        primary.send("POST", "/rollback?store=a&to=" + (bad - 1)).ok();
+      }
+      if (!edited) {
+        loadPatch(patch);
+        primary.update(delete).ok();
+      }
+      loadPatch(edited ? patch.replace("urn:one", "urn:two") : patch);
+      assertUndoingChangesNothingElse(load);
+    }
+  }
+
+  @Test
+  void anUndeleteThatIsOnlyRepeatedDoesNotReviveAnUndoneLoad() throws IOException {
+    load("good", false);
+    long load = load("bad", false);
+    String patch = repairPatch("--undelete", version(primary.update("DELETE WHERE { ?s ?p ?o }")));
+    primary.update("INSERT DATA { <urn:s> <urn:p> 1 }").ok();
+    loadPatch(patch);
+    loadPatch(patch.replace("\n", "\r\n"));
+    assertUndoingChangesNothingElse(load);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norDoesOneThatWasEdited() throws IOException {
+    primary.update("INSERT DATA { <urn:s> <urn:p> <urn:one> }").ok();
+    long load = load("bad", false);
+    String patch = repairPatch("--undelete", version(primary.update("DELETE WHERE { ?s ?p ?o }")));
+    loadPatch(patch.replace("urn:one", "urn:two"));
+    runSection("Roll the store back", "a", load);
+    assertEquals(
+        0,
+        export(primary).stream().filter(quad -> quad.contains("urn:bad")).count(),
+        "quads of the undone load");
+  }
+
+  @Test
+  void anEditedReplayStillStandsForItsDeletesAndIsNotDroppedInSilence() throws IOException {
+    primary.update("INSERT DATA { <urn:s> <urn:deleted> 1 }").ok();
+    long older = load("bad", true);
+    long newer = load("worse", false);
+    primary.update("DELETE DATA { <urn:s> <urn:deleted> 1 }").ok();
+    long replayed = version(primary.update("INSERT DATA { <urn:s> <urn:p> <urn:one> }"));
+    String patch = repairPatch("--replay-after", newer);
+    primary.send("POST", "/rollback?store=a&to=" + (newer - 1)).ok();
+    long edited = loadPatch(patch.replace("urn:one", "urn:two"));
+    Shell inside = Shell.run("changes", "--replay-after", replayed, "--url", primary.url());
+    assertEquals(1, inside.status());
+    assertTrue(inside.error().contains("replay of version " + edited), inside::error);
+    assertUndoingChangesNothingElse(older);
+  }
+
+  @Test
+  void anUndeleteLeavesAnotherStoresEditedReplayAlone() throws IOException {
+    primary.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:q> 1 } }").ok();
+    long load = load("bad", false);
+    long delete = version(primary.update("DELETE WHERE { GRAPH <urn:store:b> { ?s ?p ?o } }"));
+    primary.update("INSERT DATA { <urn:s> <urn:p> <urn:one> }").ok();
+    String patch = repairPatch("--replay-after", load);
+    primary.send("POST", "/rollback?store=a&to=" + (load - 1)).ok();
+    loadPatch(patch.replace("urn:one", "urn:two"));
+    runSection(WAYS.getFirst(), "b", delete);
+    assertEquals(
+        List.of("<urn:s> <urn:p> <urn:two> <urn:store:a> ."),
+        export(primary, "/data?only-store=a"));
+    assertEquals(1, export(primary, "/data?only-store=b").size());
   }
 
   @Test

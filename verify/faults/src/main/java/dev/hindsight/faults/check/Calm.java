@@ -20,7 +20,8 @@ record Calm(long from, long to) {
     for (Episode episode : history.episodes()) {
       calms.add(new Calm(since + SETTLING_MICROS, episode.start()));
       if (episode.faults().size() == 1) {
-        calms.add(new Calm(episode.start() + SETTLING_MICROS, episode.healed()));
+        calms.add(new Calm(episode.start() + SETTLING_MICROS, episode.eased()));
+        calms.add(new Calm(episode.eased() + SETTLING_MICROS, episode.healed()));
       }
       since = episode.recovered();
     }

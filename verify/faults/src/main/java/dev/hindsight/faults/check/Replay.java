@@ -140,6 +140,7 @@ final class Replay {
   private List<Doubt> openAt(Observation observation) {
     return doubtsAbout(observation.view()).stream()
         .filter(doubt -> doubt.earliest <= observation.version())
+        .sorted(Comparator.comparingLong(doubt -> doubt.write.firstChance().orElseThrow().start()))
         .toList();
   }
 
@@ -162,19 +163,17 @@ final class Replay {
 
   /** Looks for sets of doubtful writes that make up the surplus, and keeps what all agree on. */
   private boolean settle(Observation observation, List<Doubt> open, Digest surplus) {
-    // Of too many, the oldest are tried: an answer that cannot be explained counts as wrong.
-    int tried = Math.min(open.size(), Subsets.MAX_EFFECTS);
-    Subsets found =
-        Subsets.summingTo(
-            surplus,
-            open.stream()
-                .limit(tried)
-                .map(doubt -> requireNonNull(doubt.effects.get(observation.view())))
-                .toList());
+    List<Digest> effects =
+        open.stream().map(doubt -> requireNonNull(doubt.effects.get(observation.view()))).toList();
+    if (open.size() > Subsets.MAX_EFFECTS) {
+      // Writes commit roughly as they were sent. An answer that cannot be explained so is wrong.
+      return Subsets.roughPrefixSumsTo(surplus, effects);
+    }
+    Subsets found = Subsets.summingTo(surplus, effects);
     if (found == null) {
       return false;
     }
-    for (int index = 0; index < tried && tried == open.size(); index++) {
+    for (int index = 0; index < open.size(); index++) {
       Doubt doubt = open.get(index);
       if ((found.inAll() >> index & 1) == 1) {
         confirm(doubt, observation.version());

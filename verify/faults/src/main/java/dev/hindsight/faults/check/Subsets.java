@@ -30,6 +30,21 @@ record Subsets(long inAll, long inAny) {
     return found;
   }
 
+  /**
+   * For more effects than can be tried: slides a window over them, and takes all before it, any
+   * within it and none after it.
+   */
+  static boolean roughPrefixSumsTo(Digest target, List<Digest> effects) {
+    for (int from = 0; from < effects.size(); from += MAX_EFFECTS / 2) {
+      Digest before = effects.stream().limit(from).reduce(Digest.NONE, Digest::plus);
+      List<Digest> window = effects.stream().skip(from).limit(MAX_EFFECTS).toList();
+      if (summingTo(target.minus(before), window) != null) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static Map<Digest, Subsets> sums(List<Digest> effects, int from, int to) {
     Map<Digest, Subsets> sums = new HashMap<>(Map.of(Digest.NONE, new Subsets(0, 0)));
     for (int index = from; index < to; index++) {

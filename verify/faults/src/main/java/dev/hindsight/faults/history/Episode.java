@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 /**
  * One or more faults, from the first injection until the cluster was whole again.
  *
+ * @param eased when the first fault was lifted. Some lift themselves, and then keep the load going.
  * @param healed when the last fault was lifted
  * @param gateways those that were themselves hit, and when each had to serve again
  * @param problems what kept the cluster from recovering by itself
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 public record Episode(
     List<String> faults,
     long start,
+    long eased,
     long healed,
     long recovered,
     List<Outage> outages,
@@ -30,6 +32,18 @@ public record Episode(
       Pattern.compile(
           "(pause|long-pause|partition|one-way|split|delay|loss|clock|slow-disk|slow-leader|surge"
               + "|flood|reload|hang-up)( .*)?");
+
+  /** One whose faults all held until it was healed. */
+  public Episode(
+      List<String> faults,
+      long start,
+      long healed,
+      long recovered,
+      List<Outage> outages,
+      Map<Integer, Long> gateways,
+      List<String> problems) {
+    this(faults, start, healed, healed, recovered, outages, gateways, problems);
+  }
 
   /** Whether the promises allow requests to a healthy gateway to fail. */
   public boolean outage() {

@@ -5,6 +5,7 @@ import dev.hindsight.faults.cluster.Links.Rule;
 import dev.hindsight.faults.cluster.LoopDisk;
 import dev.hindsight.faults.cluster.NodeFolder;
 import dev.hindsight.faults.cluster.Status;
+import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.load.Transfers;
 import dev.hindsight.faults.load.Workload;
 import java.io.IOException;
@@ -40,6 +41,7 @@ final class Injection {
   private final Workload workload;
   private final Status status;
   private final SplittableRandom random;
+  private final RunClock clock;
   private final Consumer<String> log;
   private final Set<String> victims = new TreeSet<>();
 
@@ -54,16 +56,20 @@ final class Injection {
   /** Whether the network is split so that no side has every majority. */
   private boolean torn;
 
+  private long eased = Long.MAX_VALUE;
+
   Injection(
       Cluster cluster,
       Workload workload,
       Status status,
       SplittableRandom random,
+      RunClock clock,
       Consumer<String> log) {
     this.cluster = cluster;
     this.workload = workload;
     this.status = status;
     this.random = random;
+    this.clock = clock;
     this.log = log;
     downtime = new Downtime(status);
   }
@@ -204,7 +210,7 @@ final class Injection {
       case REBALANCE -> nodes().rebalance();
       case DECAY -> files().decay();
       case MID_ANSWER -> files().loseReplicaAmidAnswers();
-      case MISS_FEED, OUTLAST_FEED -> servingCopies().missFeed(fault);
+      case MISS_FEED, OUTLAST_FEED -> servingCopies().missFeed(fault, this::ease);
       case SPOIL_COPY -> servingCopies().spoil();
       case RELOAD -> {
         log.accept(fault.label());
@@ -263,6 +269,16 @@ final class Injection {
     }
   }
 
+  /** Notes that a fault is about to lift itself, which changes the conditions. */
+  private void ease() {
+    eased = Math.min(eased, clock.micros());
+  }
+
+  /** When that first happened, if ever. */
+  long eased() {
+    return eased;
+  }
+
   Downtime downtime() {
     return downtime;
   }
@@ -299,6 +315,7 @@ final class Injection {
     } else {
       pause.run();
     }
+    ease();
     cluster.pause(node, false);
   }
 

@@ -131,7 +131,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
           say(name);
         };
     Status status = cluster.status();
-    Injection injection = new Injection(cluster, workload, status, random, log);
+    Injection injection = new Injection(cluster, workload, status, random, clock, log);
     long start = clock.micros();
     long healed = start;
     try {
@@ -158,6 +158,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
     return new Episode(
         names,
         start,
+        Math.min(injection.eased(), healed),
         healed,
         clock.micros(),
         injection.downtime().outages(),

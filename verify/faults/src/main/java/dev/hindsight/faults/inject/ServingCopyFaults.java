@@ -24,8 +24,10 @@ record ServingCopyFaults(
   /**
    * A gateway hears nothing of many commits, and perhaps of a split. It can replay them, unless it
    * is to outlast the feed.
+   *
+   * @param onReturn runs just before the gateway is let back
    */
-  void missFeed(Fault kind) throws IOException, InterruptedException {
+  void missFeed(Fault kind, Runnable onReturn) throws IOException, InterruptedException {
     List<String> gateways = status.withRole("gateway");
     int index = random.nextInt(gateways.size());
     String gateway = gateways.get(index);
@@ -52,6 +54,7 @@ record ServingCopyFaults(
         new ShardChanges(operator, status, random).split();
       }
     } finally {
+      onReturn.run();
       cluster.links().remove(cut);
       cluster.pause(gateway, false);
     }

@@ -202,6 +202,21 @@ public final class Gateways implements AutoCloseable {
   /** Sends one request. An interrupt closes its connection. */
   Reply send(int gateway, Request request, int deadlineSeconds, Lines lines)
       throws InterruptedException {
+    AtomicInteger inFlight = targets.get(gateway).inFlight();
+    inFlight.incrementAndGet();
+    try {
+      return sendUncounted(gateway, request, deadlineSeconds, lines);
+    } finally {
+      inFlight.decrementAndGet();
+    }
+  }
+
+  /**
+   * The same for a fault's own clients, which keep a gateway busy on purpose. They must not make
+   * {@link #choose} send all others to the gateway that is away.
+   */
+  Reply sendUncounted(int gateway, Request request, int deadlineSeconds, Lines lines)
+      throws InterruptedException {
     URI uri = address(gateway).resolve(request.target() + "timeout=" + deadlineSeconds);
     HttpRequest.Builder http =
         HttpRequest.newBuilder(uri)
@@ -210,8 +225,6 @@ public final class Gateways implements AutoCloseable {
     if (token != null && !request.headers().contains("Authorization")) {
       http.header("Authorization", "Bearer " + token);
     }
-    AtomicInteger inFlight = targets.get(gateway).inFlight();
-    inFlight.incrementAndGet();
     long start = clock.micros();
     Future<Reply> reply =
         threads.submit(() -> exchange(request, http.build(), start, gateway, lines));
@@ -229,7 +242,6 @@ public final class Gateways implements AutoCloseable {
       return failed(start, gateway, code, String.valueOf(failure.getCause()));
     } finally {
       reply.cancel(true);
-      inFlight.decrementAndGet();
     }
   }
 

@@ -174,7 +174,11 @@ final class Recorder {
     List<Exchange> attempts = new ArrayList<>();
     int acknowledgementsWanted = repeat == Repeat.ALSO_AFTER_ACKNOWLEDGED ? 2 : 1;
     for (int gateway = firstGateway; ; gateway = gateways.choose()) {
-      attempts.add(gateways.send(gateway, request, Exchange.DEADLINE_SECONDS, _ -> {}).exchange());
+      Gateways.Reply reply =
+          change instanceof Change.Ballast
+              ? gateways.sendUncounted(gateway, request, Exchange.DEADLINE_SECONDS, _ -> {})
+              : gateways.send(gateway, request, Exchange.DEADLINE_SECONDS, _ -> {});
+      attempts.add(reply.exchange());
       if (repeat == Repeat.NEVER
           || attempts.size() == MAX_ATTEMPTS
           || attempts.stream().filter(Exchange::succeeded).count() == acknowledgementsWanted) {

@@ -34,6 +34,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class VerdictTest extends MadeUpHistory {
   @Test
@@ -87,6 +89,30 @@ class VerdictTest extends MadeUpHistory {
       read(View.SCAN, ok(3, count - 5), Arrays.copyOf(changes, held));
       assertBroken(Promise.EXACT);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"37, 37", "100, 100", "100, 61"})
+  void aBurstOfUnansweredWritesMayBeInAnAnswerButOnlyWhole(int sent, int committed) {
+    episode(0, 2, true);
+    List<Change> held = new ArrayList<>();
+    // A record is in the order of the answers, not of the requests.
+    for (int id = sent; id >= 1; id--) {
+      Change change = new Change.Swap(new Range(2L * id, 2), Range.EMPTY);
+      write(id, change, new Exchange(at(1) + id, at(2), 0, 0, Exchange.BROKEN, "", "", 0));
+      receipts.add(String.valueOf(id));
+      boolean overtaken = committed < sent && id == committed - 7;
+      if (id <= committed && !overtaken) {
+        held.add(change);
+      }
+    }
+    read(View.SCAN, ok(3, sent), held.toArray(Change[]::new));
+    assertBroken();
+
+    reads.clear();
+    held.set(0, new Change.Swap(new Range(2L * committed, 1), Range.EMPTY));
+    read(View.SCAN, ok(3, sent), held.toArray(Change[]::new));
+    assertBroken(Promise.EXACT);
   }
 
   @Test
@@ -536,6 +562,30 @@ class VerdictTest extends MadeUpHistory {
     assertBroken();
     serveMany(90, Route.STORES);
     assertBroken(Promise.COPIES_USED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"59, false", "70, true", "99, true", "101, false", "159, false", "161, true"})
+  void aFaultThatLiftsItselfChangesTheConditions(int second, boolean settled) {
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false, Set.of());
+    write(1, ADD_ONE, refused(200));
+    episodes.addFirst(
+        new Episode(
+            List.of("outlast-feed"),
+            0,
+            at(100),
+            at(170),
+            at(170),
+            totalOutage(0, 0),
+            Map.of(),
+            List.of()));
+    serveMany(1, Route.COPY);
+    serveMany(second, Route.STORES);
+    if (settled) {
+      assertBroken(Promise.COPIES_USED);
+    } else {
+      assertBroken();
+    }
   }
 
   @Test
