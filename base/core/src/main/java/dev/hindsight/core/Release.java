@@ -14,7 +14,10 @@ public record Release(String name, int lowestLevel, int highestLevel) {
   /** The level that release 0.5.0 adds. */
   public static final int SECOND_LEVEL = 2;
 
-  private static final int LATEST_LEVEL = 2;
+  /** The level that release 0.6.0 adds. */
+  public static final int THIRD_LEVEL = 3;
+
+  private static final int LATEST_LEVEL = 3;
 
   public static final Release OWN =
       new Release(
