@@ -160,6 +160,7 @@ final class ConjunctionOperator implements Operator {
         if (detour == null) {
           return true;
         }
+        run.took(Shortcut.REORDERED_JOIN);
         int left = rows.size() - done;
         run.count(leg.counter(), -left, 0);
         Batch rest = rows.range(done, rows.size());

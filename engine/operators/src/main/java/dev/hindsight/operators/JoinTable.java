@@ -78,6 +78,9 @@ public final class JoinTable {
     Pairs pairs = new Pairs(run, input, size, sink, this::merge);
     FirstMatches exists =
         (long) size * input.size() > FirstMatches.PAIRS_AT_A_TIME ? run.firstMatches(input) : null;
+    if (exists != null) {
+      run.took(Shortcut.FIRST_MATCHES);
+    }
     if (partial) {
       IntFunction<IntSupplier> partners = compatibleWith(run, input, false);
       return exists == null ? pairs.addAll(partners) : exists.pair(input, partners, pairs);

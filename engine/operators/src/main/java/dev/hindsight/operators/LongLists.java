@@ -37,6 +37,7 @@ final class LongLists {
 
   /** Each variable of the pattern is bound in all of the rows, or in none. */
   boolean join(Batch input) {
+    run.took(Shortcut.FIRST_MATCHES);
     int[] ids = pattern.constants(run);
     List<Reading> lists = new ArrayList<>();
     for (Batch rows : input.partition(slots)) {

@@ -82,6 +82,7 @@ record ObjectCounts(
       return pattern.run(any, input, rows -> limits.run(any, rows, sink));
     }
     ShardRun run = (ShardRun) any;
+    run.took(Shortcut.OBJECT_COUNTS);
     ShardView.Cursor cursor = run.cursor();
     cursor.preferObjectOrder();
     int[] ids = pattern.constants(run);

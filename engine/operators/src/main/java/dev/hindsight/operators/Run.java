@@ -11,8 +11,10 @@ import dev.hindsight.operators.spill.ExternalSort;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -44,6 +46,7 @@ public abstract class Run implements Scope {
   private final long[] rowsIn;
   private final long[] rowsOut;
   private final List<IdHolder> holders = new ArrayList<>(0);
+  private final Set<Shortcut> shortcuts = EnumSet.noneOf(Shortcut.class);
   private Term[] parameters;
 
   /** Those that have been looked up, and cannot be forgotten. */
@@ -346,6 +349,16 @@ public abstract class Run implements Scope {
     }
   }
 
+  /** Notes that a shortcut has spared it work. */
+  public final void took(Shortcut shortcut) {
+    shortcuts.add(shortcut);
+  }
+
+  /** The shortcuts that it has taken so far. */
+  public final Set<Shortcut> shortcuts() {
+    return shortcuts;
+  }
+
   /** Counts the rows that go into a step, unless they have been through it before. */
   final void countInput(int item, Batch input) {
     count(item, split != null && split.repeats(input) ? 0 : input.size(), 0);
@@ -372,6 +385,7 @@ public abstract class Run implements Scope {
       count(item, other.rowsIn[item], other.rowsOut[item]);
     }
     rowsPassed += other.rowsPassed;
+    shortcuts.addAll(other.shortcuts);
   }
 
   protected final void timeStepsOn(@Nullable StepClock stepClock) {

@@ -51,6 +51,7 @@ final class ShorterLists {
     }
     if (best != null) {
       best.rows.add(row);
+      run.took(Shortcut.SHORTER_LIST);
       run.count(leg.counter(), -1, 0);
     }
     return best != null;

@@ -126,6 +126,7 @@ final class SideJoin implements MatchOperator.Watch {
    * had.
    */
   boolean join(Batch rows, Sink sink) {
+    run.took(Shortcut.SIDE_JOIN);
     for (int at = 0; at < legs.size(); at++) {
       run.count(
           legs.get(at).counter(),

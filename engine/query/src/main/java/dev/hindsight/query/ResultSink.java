@@ -1,7 +1,9 @@
 package dev.hindsight.query;
 
 import dev.hindsight.core.Terms;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.StepClock;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a query's solutions. Its methods may wait through {@link Fiber}, and may throw to stop. */
@@ -36,6 +38,9 @@ public interface ResultSink {
 
   /** Says where the rows come from, before the first of them. */
   default void served(Served by) {}
+
+  /** Says, at the end of a run, which shortcuts it took in the gateway. */
+  default void took(Set<Shortcut> shortcuts) {}
 
   /**
    * More solutions. The ids hold only during this call.

@@ -19,6 +19,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Deadline;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Coverage;
@@ -45,6 +46,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +83,8 @@ public final class TestFederation implements Network, AutoCloseable {
   /** By the catalog's version. */
   private final NavigableMap<Long, Long> mergedVersions =
       new ConcurrentSkipListMap<>(Map.of(-1L, 0L));
+
+  private final Map<Shortcut, Long> shortcuts = new ConcurrentHashMap<>();
 
   private volatile Catalog catalog;
 
@@ -247,17 +251,16 @@ public final class TestFederation implements Network, AutoCloseable {
   /** A serving copy that has all rows, but claims to cover only so much. */
   public ServingCopy copy(Coverage coverage) {
     return at ->
-        new ServingCopy.State() {
-          @Override
-          public Coverage coverage() {
-            return coverage;
-          }
+        new CopyState(coverage, merged, mergedVersions.floorEntry(at.version()).getValue());
+  }
 
-          @Override
-          public ShardView open(long stores) {
-            return merged.view(mergedVersions.floorEntry(at.version()).getValue(), stores);
-          }
-        };
+  /** Equal states tell the engine that a copy which has lost a version has no successor. */
+  private record CopyState(Coverage coverage, CompactStore tables, long version)
+      implements ServingCopy.State {
+    @Override
+    public ShardView open(long stores) {
+      return tables.view(version, stores);
+    }
   }
 
   public void listen(BiConsumer<CommitRecord, Catalog> listener) {
@@ -356,6 +359,7 @@ public final class TestFederation implements Network, AutoCloseable {
               random.nextInt(4) == 0 ? random.nextDouble(300) : Double.POSITIVE_INFINITY,
               rows)
           .finished()) {
+        rows.shortcuts.forEach(taken -> shortcuts.merge(taken, 1L, Long::sum));
         return rows.all;
       }
     }
@@ -399,6 +403,11 @@ public final class TestFederation implements Network, AutoCloseable {
   /** From now on the node never answers. */
   public void pause(String node) {
     silent.add(node);
+  }
+
+  /** How many fragments, and how many runs under random plans, have taken a shortcut. */
+  public long timesTaken(Shortcut shortcut) {
+    return shortcuts.getOrDefault(shortcut, 0L) + fragments.fragmentsThatTook(shortcut);
   }
 
   /** The fragments that wait between pages, once all messages so far have been handled. */
@@ -445,6 +454,12 @@ public final class TestFederation implements Network, AutoCloseable {
   /** Keeps a result. */
   public static final class Rows implements ResultSink {
     public final List<List<Term>> all = new ArrayList<>();
+    public final Set<Shortcut> shortcuts = EnumSet.noneOf(Shortcut.class);
+
+    @Override
+    public void took(Set<Shortcut> taken) {
+      shortcuts.addAll(taken);
+    }
 
     @Override
     public void rows(int[][] columns, int count, Terms terms) {

@@ -16,6 +16,7 @@ import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
@@ -28,6 +29,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Runs the fragments that gateways send, on the shards of this node. */
 public final class FragmentService implements Network.Handler {
@@ -43,6 +45,7 @@ public final class FragmentService implements Network.Handler {
   private final MemoryAccount account;
   private final Path scratch;
   private final Cursors cursors = new Cursors();
+  private final AtomicLongArray shortcuts = new AtomicLongArray(Shortcut.values().length);
   private final Map<EventExecutor, Backlog> backlogs = new ConcurrentHashMap<>();
   private final Cache<Id, Compiled> compiled =
       Caffeine.newBuilder()
@@ -76,6 +79,11 @@ public final class FragmentService implements Network.Handler {
   /** How many fragments wait for their gateway to ask for more. */
   public int openCursors() {
     return cursors.size();
+  }
+
+  /** How many fragments have taken a shortcut. */
+  public long fragmentsThatTook(Shortcut shortcut) {
+    return shortcuts.get(shortcut.ordinal());
   }
 
   @Override
@@ -145,6 +153,7 @@ public final class FragmentService implements Network.Handler {
 
             run.announcePast(header.quietEntries());
             run.execute(code.operator(), in);
+            run.shortcuts().forEach(taken -> shortcuts.incrementAndGet(taken.ordinal()));
           } catch (RuntimeException failure) {
             first.fail(failure);
           }

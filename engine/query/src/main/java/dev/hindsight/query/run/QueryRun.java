@@ -135,6 +135,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
                 spend((long) batch.size() * outputs.length);
                 return true;
               });
+      sink.took(shortcuts());
       return stats(true);
     } catch (Left left) {
       return stats(left.overtaken);

@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -23,7 +22,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -252,7 +250,7 @@ class DifferentialTest {
               : federation.query(parsed);
       String actual =
           ModelEndpoint.asFirstAnswer(
-              outcome(() -> federation.select(asked, new ModelEndpoint(world), plans), query));
+              query.outcome(() -> federation.select(asked, new ModelEndpoint(world), plans)));
       if (!allowed.contains(actual)) {
         failures.add(
             "world %s: %s\nexpected one of %s\nbut got  %s\n%s"
@@ -276,23 +274,23 @@ class DifferentialTest {
     }
     tally("cases").increment();
     tally("with rows").add(specified.isEmpty() ? 0 : 1);
-    String expected = outcome(() -> specified, query);
+    String expected = query.outcome(() -> specified);
     for (int plan = 0; plan < PLANS_PER_QUERY; plan++) {
-      String actual = outcome(() -> federation.select(parsed, plans), query);
+      String actual = query.outcome(() -> federation.select(parsed, plans));
       if (!actual.equals(expected)) {
         failures.add(where + "\nexpected " + expected + "\nbut got  " + actual + "\n" + world);
         return;
       }
     }
-    String onCopy = outcome(() -> federation.selectOnCopy(parsed, Query.ALL_STORES, plans), query);
+    String onCopy = query.outcome(() -> federation.selectOnCopy(parsed, Query.ALL_STORES, plans));
     if (!onCopy.equals(expected)) {
       failures.add(where + "\nexpected " + expected + "\nbut a copy gave " + onCopy + "\n" + world);
       return;
     }
     long readable = plans.nextLong();
     String allowed =
-        outcome(() -> federation.select(federation.query(parsed, readable), plans), query);
-    String shown = outcome(() -> federation.selectOnCopy(parsed, readable, plans), query);
+        query.outcome(() -> federation.select(federation.query(parsed, readable), plans));
+    String shown = query.outcome(() -> federation.selectOnCopy(parsed, readable, plans));
     if (!shown.equals(allowed)) {
       failures.add(
           where
@@ -309,24 +307,14 @@ class DifferentialTest {
     if (!world.isPlain()) {
       return;
     }
-    if (outcome(() -> Judges.rdf4j(world, query.withoutDataset(), parsed), query)
-        .equals(expected)) {
+    if (query.outcome(() -> Judges.rdf4j(world, query.withoutDataset(), parsed)).equals(expected)) {
       tally("agreed by RDF4J").increment();
       return;
     }
-    String jena = outcome(() -> Judges.jena(world, query.withoutDataset(), parsed), query);
+    String jena = query.outcome(() -> Judges.jena(world, query.withoutDataset(), parsed));
     tally(jena.equals(expected) ? "agreed by Jena alone" : "disputed").increment();
     if (!jena.equals(expected)) {
       disputes.add(where + "\nexpected " + expected + "\nJena has " + jena);
-    }
-  }
-
-  private static String outcome(Supplier<List<List<Term>>> engine, RandomQuery.Drawn query) {
-    try {
-      return Specification.text(engine.get(), query.ordered());
-    } catch (RuntimeException | AssertionError failure) {
-      Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
-      return cause + " " + Stream.of(cause.getStackTrace()).limit(6).toList();
     }
   }
 }

@@ -1,17 +1,12 @@
 package dev.hindsight.conformance.differential;
 
 import java.util.Random;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Draws queries that the specification answers by way of a product, and the engine by a short cut:
  * EXISTS, paths with known ends, joins by a filter, rows with unbound keys, and cycles.
  */
 record ProductQuery(Random random) {
-  /** In a template, each of these is drawn anew. */
-  private static final Pattern HOLE = Pattern.compile("%[a-z]+");
-
   RandomQuery.Drawn draw() {
     return new RandomQuery.Drawn(
         pick(
@@ -22,13 +17,10 @@ record ProductQuery(Random random) {
             "SELECT DISTINCT ?b ?d",
             "ASK"),
         random.nextInt(10) == 0 ? " FROM :g0 FROM :g2" : "",
-        filled(pick(" { %body }", " { %body }", " { %body %more }", " { GRAPH ?g { %body } }")),
+        Templates.fill(
+            this::expansion,
+            pick(" { %body }", " { %body }", " { %body %more }", " { GRAPH ?g { %body } }")),
         false);
-  }
-
-  private String filled(String template) {
-    return HOLE.matcher(template)
-        .replaceAll(hole -> Matcher.quoteReplacement(filled(expansion(hole.group()))));
   }
 
   private String expansion(String hole) {

@@ -5,6 +5,7 @@ import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -23,6 +24,16 @@ final class RandomQuery {
 
     String withoutDataset() {
       return "PREFIX : <urn:x:> " + head + body;
+    }
+
+    /** An engine's answer in a form that can be compared, or its failure. */
+    String outcome(Supplier<List<List<Term>>> engine) {
+      try {
+        return Specification.text(engine.get(), ordered);
+      } catch (RuntimeException | AssertionError failure) {
+        Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
+        return cause + " " + Stream.of(cause.getStackTrace()).limit(6).toList();
+      }
     }
   }
 

@@ -4,10 +4,12 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -91,6 +93,21 @@ record World(List<Quad> quads, List<Term> literals) {
   /** The nodes of a crowded world. */
   static final int CROWD = 70;
 
+  /** The nodes that a many-to-many world links to each other. */
+  static final int LINKED = 9;
+
+  private static final int HUB_DEGREE = 20;
+
+  /** Numbers of every type, so that sums do not fail. One passes a long once it is doubled. */
+  private static final List<Term> NUMBERS =
+      List.of(
+          Term.integer(3),
+          Term.integer(Long.MAX_VALUE - 1),
+          xsd("01", "integer"),
+          xsd("0.1", "decimal"),
+          xsd("0.1", "float"),
+          xsd("0.1", "double"));
+
   private static Term xsd(String text, String type) {
     return Term.typed(text, TermKind.XSD + type);
   }
@@ -142,6 +159,47 @@ record World(List<Quad> quads, List<Term> literals) {
               graph(mixed ? random.nextInt(GRAPHS) : predicate)));
     }
     return new World(List.copyOf(quads), NEARLY_EQUAL);
+  }
+
+  /**
+   * A world in which {@code :p0}, {@code :p1} and {@code :p3} each link a few nodes many to many,
+   * and {@code :p2} gives most nodes several values. One node has a long list, and some triples are
+   * in two graphs.
+   */
+  static World drawManyToMany(Random random, boolean plain) {
+    List<Term> literals = plain ? PLAIN : AWKWARD;
+    List<Term> values = plain || random.nextBoolean() ? literals : NUMBERS;
+    boolean mixed = random.nextInt(3) == 0;
+    Set<Quad> quads = new LinkedHashSet<>();
+    for (int predicate = 0; predicate < GRAPHS; predicate++) {
+      List<Term[]> pairs = new ArrayList<>();
+      for (int i = LINKED + random.nextInt(2 * LINKED); i > 0; i--) {
+        Term object =
+            predicate == 2
+                ? values.get(random.nextInt(values.size()))
+                : node(random.nextInt(LINKED));
+        pairs.add(new Term[] {node(random.nextInt(LINKED)), object});
+      }
+      for (int i = 0; predicate == 0 && i < HUB_DEGREE; i++) {
+        pairs.add(new Term[] {node(0), node(i)});
+      }
+      for (Term[] pair : pairs) {
+        do {
+          quads.add(
+              new Quad(
+                  pair[0],
+                  predicate(predicate),
+                  pair[1],
+                  graph(mixed ? random.nextInt(GRAPHS) : predicate)));
+        } while (mixed && random.nextInt(4) == 0);
+      }
+    }
+    return new World(List.copyOf(quads), literals);
+  }
+
+  /** The same world with only the quads that pass a test. */
+  World where(Predicate<Quad> test) {
+    return new World(quads.stream().filter(test).toList(), literals);
   }
 
   boolean isCrowded() {

@@ -1,0 +1,19 @@
+package dev.hindsight.operators;
+
+/** A way to answer with less work than the query's wording asks for. A run notes those it takes. */
+public enum Shortcut {
+  /** A join inside EXISTS gave a row no more partners once it had a match. */
+  FIRST_MATCHES,
+
+  /** Rows in hand went on in another order than the planned one. */
+  REORDERED_JOIN,
+
+  /** A row closed a cycle from the shorter of its lists. */
+  SHORTER_LIST,
+
+  /** The two sides of a cross product were each read once. */
+  SIDE_JOIN,
+
+  /** Groups were counted from the lengths of an index's lists. */
+  OBJECT_COUNTS
+}

@@ -1,0 +1,96 @@
+package dev.hindsight.conformance.differential;
+
+import dev.hindsight.operators.Shortcut;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * Queries that the engine answers in another way than they are worded, each kind with the shortcuts
+ * that some of its queries must take. {@link JoinPieces} fills the holes. A template has one {@code
+ * %from}. If it ends with ORDER BY, that must put all rows that differ in order.
+ */
+enum RewriteForm {
+  DISTINCT(
+      Set.of(Shortcut.REORDERED_JOIN),
+      "SELECT DISTINCT %var %from { %where }",
+      "SELECT DISTINCT ?a ?d %from { %where }",
+      "SELECT DISTINCT ?d ?e ?v %from { %where }",
+      "ASK %from { %where }"),
+
+  SORTED(
+      Set.of(),
+      "SELECT DISTINCT ?d %from { %where } ORDER BY DESC(?d) %limit",
+      "SELECT DISTINCT ?a ?e %from { %where } ORDER BY STR(?e) ?a %limit",
+      "SELECT DISTINCT ?a %from { %where } ORDER BY ?d ?a %limit",
+      "SELECT ?a ?d %from { %where } ORDER BY ?d DESC(?a) %limit",
+      "SELECT ?d (COUNT(*) AS ?n) %from { %where } GROUP BY ?d ORDER BY DESC(?n) ?d %limit"),
+
+  COUNTS(
+      Set.of(),
+      "SELECT (%counting AS ?n) %from { %where }",
+      "SELECT ?a (%counting AS ?n) %from { %where } GROUP BY ?a",
+      "SELECT ?d ?e (%counting AS ?n) (%counting AS ?m) %from { %where } GROUP BY ?d ?e",
+      "SELECT ?k (%counting AS ?n) %from { %where } GROUP BY (STR(%var) AS ?k) HAVING(COUNT(*) > 2)",
+      "SELECT (COUNT(*) AS ?n) %from { ?a %edge ?b OPTIONAL { ?b %edge ?c . ?c %edge ?d . %extra } }",
+      "SELECT (COUNT(*) AS ?n) %from { { %where } UNION { %join } }",
+      "SELECT ?c (SUM(?n) AS ?m) %from { ?c %edge ?a { SELECT ?a (COUNT(*) AS ?n) { %where } GROUP BY ?a } } GROUP BY ?c"),
+
+  SEVERAL_AGGREGATES(
+      Set.of(),
+      "SELECT ?a (%ignoring AS ?n) (%ignoring AS ?m) (%ignoring AS ?o) %from { %where } GROUP BY ?a",
+      "SELECT ?a (%aggregate AS ?n) (%aggregate AS ?m) (%aggregate AS ?o) %from { %star %extra } GROUP BY ?a",
+      "SELECT (%aggregate AS ?n) (%aggregate AS ?m) %from { %where }",
+      "SELECT ?a (COUNT(DISTINCT ?e) AS ?n) (COUNT(DISTINCT ?f) AS ?m) (%aggregate AS ?o) %from"
+          + " { ?a %edge ?b OPTIONAL { ?a %edge ?e } OPTIONAL { ?a %edge ?f } OPTIONAL { ?a :p2 ?v }"
+          + " BIND(?b AS ?c) BIND(?a AS ?d) } GROUP BY ?a"),
+
+  EXISTS(
+      Set.of(Shortcut.FIRST_MATCHES, Shortcut.SIDE_JOIN),
+      "SELECT ?a ?h %from { ?a %edge ?h FILTER %exists { %where } }",
+      "SELECT (COUNT(*) AS ?n) %from { %join FILTER %exists { %tested } }",
+      "SELECT ?a ?h %from { ?a %edge ?h MINUS { %where } }"),
+
+  OPTIONAL_AS_NEGATION(
+      Set.of(),
+      "SELECT * %from { ?a %edge ?b OPTIONAL { ?b %edge ?e . ?e :p2 ?v FILTER(?v > 1) } FILTER(!BOUND(?e)) }",
+      "SELECT ?a ?w ?e %from { ?a :p2 ?w OPTIONAL { ?e :p2 ?v FILTER(?v > ?w) } FILTER(!BOUND(?v)) }",
+      "SELECT ?a ?f (COUNT(*) AS ?n) %from { %join %optional %optional FILTER(!BOUND(%var)) } GROUP BY ?a ?f",
+      "SELECT * %from { ?a %edge ?e { ?b %edge %node OPTIONAL { ?b %edge ?e } FILTER(!BOUND(?e)) } }",
+      "SELECT * %from { ?a %edge ?e FILTER %exists { ?a %edge ?b OPTIONAL { ?b %edge ?e } FILTER(!BOUND(?e)) } }"),
+
+  CYCLES(
+      Set.of(Shortcut.SHORTER_LIST),
+      "SELECT (COUNT(*) AS ?n) %from { %cycle }",
+      "SELECT * %from { ?a :p0 ?b . ?a %edge ?c . ?c :p0 ?b }",
+      "SELECT ?a (COUNT(*) AS ?n) %from { %cycle %test } GROUP BY ?a"),
+
+  ONE_PATTERN(
+      Set.of(Shortcut.OBJECT_COUNTS),
+      "SELECT ?v (COUNT(*) AS ?n) %from { ?a :p2 ?v } GROUP BY ?v",
+      "SELECT (SUM(?v) AS ?n) (COUNT(?a) AS ?m) %from { ?a :p2 ?v FILTER(?v > 0) }"),
+
+  ALL_ROWS(Set.of(), "SELECT ?a ?v %from { %where }");
+
+  @SuppressWarnings("ImmutableEnumChecker") // It is unmodifiable.
+  final Set<Shortcut> shortcuts;
+
+  @SuppressWarnings("ImmutableEnumChecker") // It is unmodifiable.
+  private final List<String> templates;
+
+  RewriteForm(Set<Shortcut> shortcuts, String... templates) {
+    this.shortcuts = shortcuts;
+    this.templates = List.of(templates);
+  }
+
+  RandomQuery.Drawn draw(Random random) {
+    String template = templates.get(random.nextInt(templates.size()));
+    JoinPieces pieces = new JoinPieces(random);
+    String[] halves = template.split("%from", 2);
+    return new RandomQuery.Drawn(
+        pieces.fill(halves[0]),
+        pieces.fill("%from"),
+        pieces.fill(halves[1]),
+        template.lastIndexOf("ORDER BY") > template.lastIndexOf('}'));
+  }
+}
