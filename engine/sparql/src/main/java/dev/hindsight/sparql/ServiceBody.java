@@ -47,13 +47,26 @@ public final class ServiceBody {
   private final Set<String> arguments = new HashSet<>();
   private final Set<String> bound = new HashSet<>();
   private final Map<String, LookUp> lookUps = new HashMap<>();
+  private final Set<String> mustBeNodes = new HashSet<>();
+  private final Set<String> pathConstants = new HashSet<>();
   private boolean limitsASearch;
 
   private ServiceBody() {}
 
   /** For the query of an {@code Algebra.Service}. */
   public static ServiceBody of(String query) {
-    return ofWhole(JenaParser.parse(query, Queries.DEFAULT_BASE).getQueryPattern());
+    Element pattern = JenaParser.parse(query, Queries.DEFAULT_BASE).getQueryPattern();
+    ServiceBody body = ofWhole(pattern);
+    EarlyValues early = EarlyValues.in(pattern);
+    body.bound.removeIf(early::changeSolutions);
+    body.pathConstants.addAll(early.fixedEnds());
+    body.bound.stream().filter(early::mustBeNodes).forEach(body.mustBeNodes::add);
+    body.lookUps.values().removeIf(lookUp -> early.changeSolutions(lookUp.subject));
+    return body;
+  }
+
+  static Set<String> alwaysBoundBy(Element element) {
+    return of(element).bound;
   }
 
   static ServiceBody ofWhole(Element pattern) {
@@ -83,8 +96,17 @@ public final class ServiceBody {
     return arguments.contains(variable);
   }
 
-  public boolean alwaysBinds(String variable) {
-    return bound.contains(variable);
+  /**
+   * Whether VALUES with this IRI for the variable only picks among the solutions, even at an
+   * endpoint that writes each value into the pattern. It must also pass {@link #takesOnlyNodes}.
+   */
+  public boolean takesValue(String variable, String iri) {
+    return bound.contains(variable) && !pathConstants.contains(iri);
+  }
+
+  /** Whether a value that is no subject or object in the default graph has to be left out. */
+  public boolean takesOnlyNodes(String variable) {
+    return mustBeNodes.contains(variable);
   }
 
   public @Nullable LookUp lookUp(String variable) {
@@ -181,7 +203,7 @@ public final class ServiceBody {
 
   private ServiceBody or(ServiceBody other) {
     ServiceBody either = new ServiceBody();
-    bound.stream().filter(other::alwaysBinds).forEach(either.bound::add);
+    bound.stream().filter(other.bound::contains).forEach(either.bound::add);
     lookUps.forEach(
         (name, left) -> {
           LookUp right = other.lookUp(name);

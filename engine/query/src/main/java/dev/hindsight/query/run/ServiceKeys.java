@@ -26,14 +26,18 @@ import java.util.stream.Stream;
  * each as often as one call would, and at least those that match a key. The join is made here.
  *
  * <p>Endpoints differ on which literals are equal, on whose spelling a match has, and on joins with
- * unbound variables. So an endpoint joins only IRIs, and only to variables that are always bound.
- * All other keys go into a generous filter, which can neither repeat a solution nor change it.
+ * unbound variables. So an endpoint joins only IRIs, and only to variables that {@linkplain
+ * ServiceBody#takesValue take values}. All other keys go into a generous filter, which can neither
+ * repeat a solution nor change it.
  */
 record ServiceKeys(List<String> variables, List<List<Term>> rows) {
   static final ServiceKeys NONE = new ServiceKeys(List.of(), List.of());
 
   /** It equals no term of the endpoint's, and so stands in a key for a blank node. */
   static final Term STRANGER = Term.iri("urn:uuid:" + UUID.randomUUID());
+
+  /** A variable that no body has. */
+  private static final String ANY_PREDICATE = "?p" + UUID.randomUUID().toString().replace('-', '_');
 
   /** Some parsers remove these from an IRI. */
   private static final Pattern DOT_SEGMENT = Pattern.compile("/\\.\\.?([/?#]|$)");
@@ -75,14 +79,24 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
             .max(comparingInt(at -> terms(at).size()))
             .map(at -> lookUp(at, body))
             .orElse("");
-    return "{ %s%s%s%s }"
+    return "{ %s%s%s%s%s }"
         .formatted(
             joined.isEmpty() ? "" : values(joined, tuples.stream()),
             lookUp,
             text,
+            joined.stream()
+                .map(variables::get)
+                .filter(body::takesOnlyNodes)
+                .map(ServiceKeys::isNode)
+                .collect(joining()),
             filtered.stream()
                 .map(at -> filter(at, outlined.contains(at), rounds))
                 .collect(joining()));
+  }
+
+  private static String isNode(String variable) {
+    return " FILTER(EXISTS { ?%1$s %2$s [] } || EXISTS { [] %2$s ?%1$s })"
+        .formatted(variable, ANY_PREDICATE);
   }
 
   private Stream<Integer> columns() {
@@ -95,9 +109,12 @@ record ServiceKeys(List<String> variables, List<List<Term>> rows) {
 
   private boolean canBeJoined(int column, ServiceBody body) {
     return body.takesArgument(variables.get(column))
-        || (body.alwaysBinds(variables.get(column))
-            && terms(column).stream()
-                .allMatch(term -> term.kind() == TermKind.IRI && !hasDotSegment(term)));
+        || terms(column).stream()
+            .allMatch(
+                term ->
+                    term.kind() == TermKind.IRI
+                        && !hasDotSegment(term)
+                        && body.takesValue(variables.get(column), term.text()));
   }
 
   /** Whether an endpoint that prints these terms also finds them in its index. */

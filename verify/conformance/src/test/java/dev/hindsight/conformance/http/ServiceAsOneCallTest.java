@@ -704,4 +704,52 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         problem(query.formatted("SELECT ?s { ?s :label 'a' } LIMIT 2")),
         problem(query.formatted("?s <http://jena.apache.org/text#query> ('a' 2)")));
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "?s :p* ?o",
+        "?o :p? ?s",
+        "?s (:p*|:q)/:r? ?o",
+        "?s ^(:p*)+ ?s",
+        "{ ?s :p* ?o } UNION { ?s :q ?o }",
+        "?s :p* ?o VALUES ?s { :unknown :a }",
+        ":unknown :p* ?s . ?s :q* ?o",
+        "?s :p* :unknown . ?o :q? :d",
+        "?s :p*/:q ?o",
+        "VALUES ?o { :unknown :a } ?o :p* ?s",
+        "?s :p* ?x . ?x :label ?o",
+        "SELECT DISTINCT ?s ?o { ?s :p* ?o }",
+        "?x :r ?y OPTIONAL { ?x :p ?s } ?s :q ?o",
+        "OPTIONAL { ?s :p :b } ?s :q ?o",
+        "?x :r ?y OPTIONAL { ?x :p ?s } ?s :label ?o",
+        "?x :r ?y MINUS { ?x :p ?s } ?s :q ?o",
+        "{ ?x :r ?y FILTER NOT EXISTS { ?x :p ?s } } ?s :q ?o",
+        "?x :r ?y BIND(COALESCE(?s, :none) AS ?o) ?s :q ?z",
+        "?x :r ?y { SELECT ?s { ?s :q ?z } ORDER BY ?s LIMIT 1 } ?s :q ?o"
+      })
+  void keysThatTheEndpointWritesIntoThePatternChangeNoSolution(String body) {
+    hold(":a :p :b ; :q :c ; :r :c . :b :q :a ; :label 'b' . :c :q :d ; :label 'c' .");
+    String service = " SERVICE <E> { " + body + " } ";
+    for (String keys :
+        List.of(
+            "VALUES ?s { :a :c :d :unknown }",
+            "VALUES ?o { :b :unknown }",
+            "VALUES ?o { 'b' 'c' }",
+            "VALUES (?s ?o) { (:unknown :unknown) (:c :d) (:d :d) }")) {
+      assertEquals(
+          rows("SELECT ?s ?o { " + keys + " { SELECT * {" + service + "} LIMIT 99 } }"),
+          rows("SELECT ?s ?o { " + keys + service + "}"),
+          keys);
+    }
+  }
+
+  @Test
+  void aPathOfAnyLengthStillStartsFromTheKeys() {
+    hold(":a :p :b .");
+    answers = text -> text.contains("VALUES ( ?s )") ? evaluate(text) : null;
+    assertEquals(
+        List.of("urn:a", "urn:b"),
+        rows("SELECT ?o { VALUES ?s { :a :unknown } SERVICE <E> { ?s :p* ?o } }"));
+  }
 }
