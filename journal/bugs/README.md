@@ -47,6 +47,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [No cold start heeded the note of a store being added](add-store-note-is-never-heeded.md)
 - [A forced start did not ask an added gateway what it had seen](added-gateway-is-not-asked-for-its-mark.md)
 - [An old ledger serves without a store that was added while the others were down](added-store-missing-from-answers.md)
+- [An analysis showed no rows for steps that matched thousands](analyze-counts-no-rows.md)
 - [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
 - [In a locale with its own digits, replicas overlooked their logs](arabic-locale-hides-replica-logs.md)
 - [Revoking by secret wrote the live secret to the audit log](audit-log-holds-a-live-secret.md)
@@ -499,6 +500,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Replacing a store that has a prefix dropped the copy of another that was down](replace-drops-dead-stores-copy.md)
 - [`replace` forgot the zone and the ports](replace-forgets-zone.md)
 - [Replacing a store left its graphs without a home](replace-loses-graph-homes.md)
+- [Planning again kept a shape slower than its baseline](replanning-stays-slower-than-baseline.md)
 - [The replay of a `CLEAR NAMED` added a bad load's quads again](replayed-clear-named-adds-bad-quads.md)
 - [The repeat of a write that the undo runbook had replayed was refused](replayed-write-is-refused-when-repeated.md)
 - [A replica applied a lost commit in the place of a new one](replica-applies-a-lost-link.md)
@@ -574,6 +576,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An endpoint that matched 007 to its 7, and gave back 007, was believed](service-echoes-keys.md)
 - [`SERVICE` repeated rows for 7 and 007](service-equal-keys-repeat-rows.md)
 - [`SERVICE` always failed at an endpoint that was being written](service-fails-beside-ordinary-writes.md)
+- [The keys of a SERVICE changed its rows on Jena](service-keys-add-rows-on-jena.md)
 - [Whether `SERVICE` got its keys depended on a hash](service-keys-sent-by-chance.md)
 - [`SERVICE` sent another pattern](service-list-patterns.md)
 - [`SERVICE` gave rows that an endpoint which matches by value does not have](service-lookup-invents-rows.md)

@@ -7,11 +7,13 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Step;
+import dev.hindsight.query.run.PreparedPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
 
 /**
  * The model of fan-outs: how far off the catalog is for a step, and how sure that is. It goes by
@@ -27,7 +29,15 @@ final class Beliefs {
   /** How many shapes' votes the catalog's own estimate is worth. */
   private static final double CATALOG_VOTES = 0.25;
 
-  private record Belief(double logRatio, double spread) {}
+  private record Belief(double logRatio, double spread) {
+    static Belief from(FanOut own) {
+      return new Belief(Math.log(own.ratio()), SEEN_SPREAD / Math.sqrt(1 + own.runs()));
+    }
+
+    double ratio(double deviations) {
+      return Math.exp(logRatio + deviations * spread);
+    }
+  }
 
   private final Map<Long, FanOut> seen;
   private final Map<Long, Moments> alike = new HashMap<>();
@@ -45,13 +55,17 @@ final class Beliefs {
     return mix(mix(mix(step.item()) + step.before()) + step.entry());
   }
 
-  /** What a plan's runs show of its steps. */
-  static List<FanOut> observed(Choices choices, long[] rowsIn, long[] rowsOut, long runs) {
+  /**
+   * What a plan's runs show of its steps. A step with steps inside it has no estimate that stays
+   * the same as they are learned, so its rows are kept as they are, against one for each row in.
+   */
+  static List<FanOut> observed(PreparedPlan plan, long[] rowsIn, long[] rowsOut, long runs) {
     List<FanOut> steps = new ArrayList<>();
-    for (List<Choices.Move> block : choices.blocks()) {
+    for (List<Choices.Move> block : plan.choices().blocks()) {
       for (Choices.Move move : block) {
-        Step step = move.step();
-        double expected = rowsIn[step.item()] * move.catalogFanOut();
+        boolean isWhole = plan.outline().isEstimatedFromParts(move.step().item());
+        Step step = isWhole ? asWhole(move.step()) : move.step();
+        double expected = rowsIn[step.item()] * (isWhole ? 1 : move.catalogFanOut());
         if (expected > 0) {
           steps.add(new FanOut(key(step), step.signature(), runs, rowsOut[step.item()], expected));
         }
@@ -60,20 +74,23 @@ final class Beliefs {
     return steps;
   }
 
-  /**
-   * The same for one run. One that was cut off shows only which steps gave more than was thought.
-   */
-  static List<FanOut> observed(Choices choices, RunStats run) {
+  /** What one run shows. One that was cut off shows only which steps gave more than was thought. */
+  static List<FanOut> observed(PreparedPlan plan, RunStats run) {
     long[] rowsIn = run.rowsIn().clone();
     if (!run.finished()) {
-      choices.blocks().stream()
+      plan.choices().blocks().stream()
           .flatMap(List::stream)
           .filter(
               move ->
                   run.rowsOut()[move.step().item()] <= rowsIn[move.step().item()] * move.fanOut())
           .forEach(move -> rowsIn[move.step().item()] = 0);
     }
-    return observed(choices, rowsIn, run.rowsOut(), 1);
+    return observed(plan, rowsIn, run.rowsOut(), 1);
+  }
+
+  /** Under a key and a signature of its own, since release 0.5.0 logged ratios under the step's. */
+  private static Step asWhole(Step step) {
+    return new Step(step.item(), step.before(), ~step.entry(), ~step.signature());
   }
 
   /** These beliefs, for a query whose own rows are known. */
@@ -84,31 +101,43 @@ final class Beliefs {
   }
 
   Estimates likeliest() {
-    return (step, fromCatalog) -> fromCatalog * Math.exp(about(step).logRatio());
+    return deviating(_ -> 0);
   }
 
   /** Every doubtful step gives more rows than is likely, which favours plans that are known. */
   Estimates cautious() {
-    return (step, fromCatalog) -> {
-      Belief belief = about(step);
-      return fromCatalog * Math.exp(belief.logRatio() + belief.spread() / 2);
-    };
+    return deviating(_ -> 0.5);
   }
 
   /** One world that the evidence allows. Planning for such worlds tries what might be best. */
   Estimates draw(long seed, double boldness) {
-    return (step, fromCatalog) -> {
-      Belief belief = about(step);
-      long bits = mix(seed + step.signature());
-      double normal = (Long.bitCount(bits) - Long.SIZE / 2.0) / 4;
-      return fromCatalog * Math.exp(belief.logRatio() + boldness * belief.spread() * normal);
+    return deviating(
+        step -> boldness * (Long.bitCount(mix(seed + step.signature())) - Long.SIZE / 2.0) / 4);
+  }
+
+  /** Each step's fan-out is so many standard deviations above the likeliest. */
+  private Estimates deviating(ToDoubleFunction<Step> deviations) {
+    return new Estimates() {
+      @Override
+      public double fanOut(Step step, double fromCatalog) {
+        return fromCatalog * about(step).ratio(deviations.applyAsDouble(step));
+      }
+
+      @Override
+      public double fanOutOfWhole(Step step, double fromParts) {
+        FanOut own = seen.get(key(asWhole(step)));
+        double deviation = deviations.applyAsDouble(step);
+        return own == null
+            ? fromParts * new Belief(0, ALIKE_SPREAD).ratio(deviation)
+            : Belief.from(own).ratio(deviation);
+      }
     };
   }
 
   private Belief about(Step step) {
     FanOut own = seen.get(key(step));
     if (own != null) {
-      return new Belief(Math.log(own.ratio()), SEEN_SPREAD / Math.sqrt(1 + own.runs()));
+      return Belief.from(own);
     }
     Moments near = alike.get(step.signature());
     if (near != null) {

@@ -25,8 +25,11 @@ record Forecast(double mean, double typical, double low, double high, long runs)
 
   static Forecast of(Runs runs) {
     Moments logWork = runs.logWork();
+    if (logWork.weight() == 0) {
+      return around(runs.meanWork(), runs.meanWork(), PRIOR_SPREAD, runs.count());
+    }
     double spread = logWork.spread(PRIOR_SPREAD) * (1 + 1 / (1 + logWork.weight()));
-    return around(runs.meanWork(), Math.exp(logWork.mean()), spread, runs.count() - runs.failed());
+    return around(runs.meanWork(), Math.exp(logWork.mean()), spread, runs.count());
   }
 
   private static Forecast around(double mean, double typical, double spread, long runs) {

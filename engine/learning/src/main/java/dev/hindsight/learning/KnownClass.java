@@ -54,6 +54,8 @@ final class KnownClass {
   /** The query that a trial is running, or ran last. */
   volatile @Nullable Query replaying;
 
+  final RestartCredit restarts = new RestartCredit();
+
   /** Owned by the learning thread. */
   final Study study = new Study();
 

@@ -103,7 +103,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
     this.engine = engine;
     log = new LogClient(planners, network, thread, this::hearFromLog);
     selector = new Selector(decisions, log::fanOuts, planning, widePlanning);
-    laboratory = new TrialRunner(engine, loops, snapshots, thread, log);
+    laboratory = new TrialRunner(engine, selector, loops, snapshots, thread, log);
     ticksPerExchange =
         Math.clamp(
             gateways.size() / GATEWAYS_PER_TICK, LEAST_TICKS_PER_EXCHANGE, MOST_TICKS_PER_EXCHANGE);
@@ -111,7 +111,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
     guard = new Guard(peers, shapes::find, decisions, selector, laboratory, log, System::nanoTime);
     turns = new SearchOrder(peers);
     explorer = new Explorer(laboratory, selector, guard, turns);
-    intake = new SampleIntake(log, decisions, explorer, guard);
+    intake = new SampleIntake(log, decisions, explorer, guard, new RestartGuard(laboratory));
     controls = new Controls(decisions, guard, peers);
   }
 

@@ -246,6 +246,12 @@ final class Reports {
       Outline outline, Choices choices, @Nullable RunStats actual) {
     List<Map<String, Object>> steps = new ArrayList<>();
     for (int block = 0; block < choices.blocks().size(); block++) {
+      // A block that was answered from an index's counts, or never reached, had no rows to count.
+      boolean counted =
+          actual != null
+              && choices.blocks().get(block).stream()
+                  .map(move -> move.step().item())
+                  .anyMatch(item -> actual.rowsIn()[item] != 0 || actual.rowsOut()[item] != 0);
       for (Choices.Move move : choices.blocks().get(block)) {
         int item = move.step().item();
         Map<String, Object> step =
@@ -266,7 +272,7 @@ final class Reports {
                 rounded(move.catalogFanOut()),
                 "estimatedFanOut",
                 rounded(move.fanOut()));
-        if (actual != null) {
+        if (actual != null && counted) {
           step.put("actualRowsIn", actual.rowsIn()[item]);
           step.put("actualRows", actual.rowsOut()[item]);
         }

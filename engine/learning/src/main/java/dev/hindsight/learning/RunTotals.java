@@ -52,7 +52,7 @@ final class RunTotals {
         plan,
         query.catalog().version(),
         runs(run, nanos),
-        Beliefs.observed(plan.choices(), run));
+        Beliefs.observed(plan, run));
   }
 
   static Runs runs(RunStats run, long nanos) {
@@ -60,7 +60,7 @@ final class RunTotals {
     return run.finished()
         ? new Runs(
             1, 0, run.stores(), work, Moments.of(log(work), 1), Moments.of(log((double) nanos), 1))
-        : new Runs(1, 1, run.stores(), 0, Moments.NONE, Moments.NONE);
+        : new Runs(1, 1, run.stores(), work, Moments.NONE, Moments.NONE);
   }
 
   /** The sample of a run that ended in an error. */
@@ -100,7 +100,7 @@ final class RunTotals {
             micros,
             new Moments(count, logWork, logWorkSquares),
             new Moments(count, logLatency, logLatencySquares));
-    List<FanOut> steps = Beliefs.observed(plan.choices(), rowsIn, rowsOut, count);
+    List<FanOut> steps = Beliefs.observed(plan, rowsIn, rowsOut, count);
     Sample sample = sample(Sample.Kind.FOLDED, knownClass, plan, version, runs, steps);
     return new Observation(
         knownClass, selection, sample, query, queryMicros, detoured, covered, null, false);

@@ -19,12 +19,15 @@ final class SampleIntake {
   private final Decisions decisions;
   private final Explorer explorer;
   private final Guard guard;
+  private final RestartGuard restarts;
   private long finished;
   private long covered;
   private long replanned;
   private double workMicros;
 
-  SampleIntake(LogClient log, Decisions decisions, Explorer explorer, Guard guard) {
+  SampleIntake(
+      LogClient log, Decisions decisions, Explorer explorer, Guard guard, RestartGuard restarts) {
+    this.restarts = restarts;
     this.decisions = decisions;
     this.log = log;
     this.explorer = explorer;
@@ -63,6 +66,7 @@ final class SampleIntake {
     metrics.put("hindsight_forecast_runs_total", finished);
     metrics.put("hindsight_forecast_covered_total", covered);
     metrics.put("hindsight_queries_replanned_total", replanned);
+    restarts.addMetrics(metrics);
     metrics.put("hindsight_query_work_seconds_total", workMicros / 1e6);
   }
 
@@ -96,7 +100,9 @@ final class SampleIntake {
     if (seen.rescue() != null) {
       replanned++;
       study.suggestion = seen.rescue();
+      restarts.onRestart(seen, nowNanos);
     }
+    knownClass.restarts.earn(runs.count());
     if (showsPlansWork
         && knownClass.mayHaveTwin()
         && selection.forecast().isOutlier(seen.micros())) {
@@ -149,9 +155,16 @@ final class SampleIntake {
     Forecast next = Forecast.of(runs);
     // Each new selection starts a new fold, so a forecast that has settled is left alone.
     if (next.runs() >= 2
-        && (next.runs() > old.runs() * 1.5 || Math.abs(Math.log(next.high() / old.high())) > 0.2)) {
+        && next.mean() > 0
+        && (next.runs() > old.runs() * 1.5
+            || hasMoved(old.high(), next.high())
+            || hasMoved(old.mean(), next.mean()))) {
       knownClass.fanOuts = Map.copyOf(knownClass.study.history.steps());
       knownClass.selection.compareAndSet(selection, selection.expecting(next));
     }
+  }
+
+  private static boolean hasMoved(double from, double to) {
+    return Math.abs(Math.log(to / from)) > 0.2;
   }
 }

@@ -35,6 +35,7 @@ final class Study {
   long queries;
   long queriesOfThisPlan;
   long lastSeenNanos;
+  long restartsCheckedNanos;
   boolean onTrial;
   boolean hasMetGuard;
 

@@ -13,6 +13,7 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.plan.ShapeClass;
+import dev.hindsight.query.plan.Work;
 import dev.hindsight.query.run.Budget;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
@@ -36,9 +37,26 @@ final class Trial {
     }
   }
 
-  /** One query of a duel, and the class whose plans it sets against each other. */
+  /**
+   * One query of a duel, and the class whose plans it sets against each other.
+   *
+   * @param mayRestart whether the learned side may start again on a third plan
+   */
   record Bout(
-      KnownClass knownClass, Selection selection, PreparedPlan learned, QuerySample.Recent recent) {
+      KnownClass knownClass,
+      Selection selection,
+      PreparedPlan learned,
+      QuerySample.Recent recent,
+      boolean mayRestart) {
+    /** With the right to restart that a user's query would have now. */
+    Bout(
+        KnownClass knownClass,
+        Selection selection,
+        PreparedPlan learned,
+        QuerySample.Recent recent) {
+      this(knownClass, selection, learned, recent, knownClass.restarts.hasToken());
+    }
+
     static List<Bout> all(
         KnownClass knownClass,
         Selection selection,
@@ -51,6 +69,7 @@ final class Trial {
   }
 
   private final QueryEngine engine;
+  private final Selector selector;
   private final KnownClass knownClass;
   private final Catalog snapshot;
   private final List<Sample> samples = new ArrayList<>();
@@ -61,6 +80,7 @@ final class Trial {
 
   Trial(
       QueryEngine engine,
+      Selector selector,
       KnownClass knownClass,
       Catalog snapshot,
       double budgetMicros,
@@ -68,6 +88,7 @@ final class Trial {
     this.budgetMicros = budgetMicros;
     this.deadline = deadline;
     this.engine = engine;
+    this.selector = selector;
     this.knownClass = knownClass;
     this.snapshot = snapshot;
   }
@@ -106,7 +127,7 @@ final class Trial {
     return contest;
   }
 
-  /** Times learned plans against their baselines, on these queries in turn. */
+  /** Times what users get against the baselines, on these queries in turn. */
   PlanComparison duel(PlanComparison duel, List<Bout> bouts) {
     long lastNanos = 0;
     for (int turn = 0;
@@ -125,7 +146,7 @@ final class Trial {
           turn % 2 == 0
               ? null
               : run(bout.knownClass(), baseline, recent, rout(recent.micros()), lastNanos);
-      Run ours = run(bout.knownClass(), bout.learned(), recent, limit, 0);
+      Run ours = serve(bout, limit);
       lastNanos = ours.nanos();
       double cutOff = ours.stats().finished() ? rout(ours.micros()) : limit;
       boolean enough =
@@ -147,6 +168,33 @@ final class Trial {
     return run(knownClass, plan, recent, cutOffMicros, 0);
   }
 
+  /** Runs a query as a user's would run, with its restarts, for so much work in all. */
+  private Run serve(Bout bout, double cutOffMicros) {
+    long start = System.nanoTime();
+    Selection selection = bout.selection();
+    Replanner replanner =
+        new Replanner(
+            selector,
+            bout.knownClass(),
+            selection.running(bout.learned(), selection.forecast(), ""),
+            bout.recent().query().replay(snapshot, deadline),
+            bout::mayRestart);
+    Work spent = Work.NONE;
+    while (true) {
+      double most = Math.min(cutOffMicros - spent.micros(), budgetMicros - spentMicros);
+      Budget budget =
+          new Budget(
+              Math.min(replanner.budget(), most),
+              budgetMicros - spentMicros,
+              soFar -> soFar.work().micros() > most ? 0 : Math.min(replanner.overrun(soFar), most));
+      RunStats stats = run(bout.knownClass(), replanner.plan(), bout.recent(), budget).stats();
+      spent = spent.plus(stats.work());
+      if (stats.finished() || !replanner.restart()) {
+        return new Run(stats.withWork(spent), System.nanoTime() - start);
+      }
+    }
+  }
+
   /** It is cut off once it has passed both the work and the time. */
   private Run run(
       KnownClass owner,
@@ -154,22 +202,26 @@ final class Trial {
       QuerySample.Recent recent,
       double cutOffMicros,
       long leastNanos) {
-    Query query = inPlace(owner, recent.query().replay(snapshot, deadline));
-    owner.replaying = query;
     double leftMicros = budgetMicros - spentMicros;
     long start = System.nanoTime();
-    RunStats stats =
-        engine.run(
-            query,
-            plan,
-            new Budget(
-                Math.min(cutOffMicros, leftMicros),
-                leftMicros,
-                soFar ->
-                    System.nanoTime() - start < leastNanos && soFar.work().micros() < leftMicros
-                        ? soFar.work().micros() + LEAST_CUT_OFF_MICROS
-                        : 0),
-            ResultSink.DISCARD);
+    return run(
+        owner,
+        plan,
+        recent,
+        new Budget(
+            Math.min(cutOffMicros, leftMicros),
+            leftMicros,
+            soFar ->
+                System.nanoTime() - start < leastNanos && soFar.work().micros() < leftMicros
+                    ? soFar.work().micros() + LEAST_CUT_OFF_MICROS
+                    : 0));
+  }
+
+  private Run run(KnownClass owner, PreparedPlan plan, QuerySample.Recent recent, Budget budget) {
+    Query query = inPlace(owner, recent.query().replay(snapshot, deadline));
+    owner.replaying = query;
+    long start = System.nanoTime();
+    RunStats stats = engine.run(query, plan, budget, ResultSink.DISCARD);
     Run run = new Run(stats, System.nanoTime() - start);
     spentMicros += run.micros();
     samples.add(RunTotals.whole(Sample.Kind.TRIAL, owner, plan, query, stats, run.nanos()));

@@ -27,6 +27,7 @@ final class TrialRunner {
   record Outcome<T>(@Nullable T result, double spentMicros) {}
 
   private final QueryEngine engine;
+  private final Selector selector;
   private final EventExecutorGroup loops;
   private final Supplier<CompletableFuture<Catalog>> snapshots;
   private final Executor thread;
@@ -36,11 +37,13 @@ final class TrialRunner {
 
   TrialRunner(
       QueryEngine engine,
+      Selector selector,
       EventExecutorGroup loops,
       Supplier<CompletableFuture<Catalog>> snapshots,
       Executor thread,
       LogClient log) {
     this.engine = engine;
+    this.selector = selector;
     this.loops = loops;
     this.snapshots = snapshots;
     this.thread = thread;
@@ -83,7 +86,12 @@ final class TrialRunner {
             () -> {
               Trial trial =
                   new Trial(
-                      engine, knownClass, Fiber.await(snapshots.get()), budgetMicros, deadline);
+                      engine,
+                      selector,
+                      knownClass,
+                      Fiber.await(snapshots.get()),
+                      budgetMicros,
+                      deadline);
               begun.set(trial);
               return experiment.apply(trial);
             })

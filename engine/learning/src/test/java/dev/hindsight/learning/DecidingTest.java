@@ -77,6 +77,7 @@ class DecidingTest {
     laboratory =
         new TrialRunner(
             engine,
+            selector,
             stores.loops(),
             () -> CompletableFuture.completedFuture(stores.catalog()),
             tasks::add,

@@ -9,6 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
@@ -139,6 +140,7 @@ class TrialTest {
   private Trial trial(double budgetMicros) {
     return new Trial(
         new QueryEngine(stores, Endpoints.NONE),
+        new Selector(new Decisions(), () -> SharedFanOuts.NONE, Runnable::run),
         knownClass,
         stores.catalog(),
         budgetMicros,

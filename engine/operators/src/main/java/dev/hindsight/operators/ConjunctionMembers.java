@@ -219,8 +219,16 @@ final class ConjunctionMembers {
     return own;
   }
 
-  /** The member's counter, unless it now asks something else than in the planned order. */
+  /** Whether its counts are of the rows that really passed, and not of those that history needs. */
+  boolean countsAnywhere() {
+    return get(0).isCountedAnywhere();
+  }
+
+  /** The member's counter, if it is counted in this place. */
   int counter(int member, long placed) {
+    if (get(member).isCountedAnywhere()) {
+      return Plan.Member.anywhere(get(member).item());
+    }
     return isAsPlanned(member, placed) ? get(member).item() : Plan.Stage.UNCOUNTED;
   }
 

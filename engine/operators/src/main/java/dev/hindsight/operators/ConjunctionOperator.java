@@ -109,6 +109,10 @@ final class ConjunctionOperator implements Operator {
 
       private @Nullable ShorterLists shorter;
 
+      // The rows that it has counted into the member, and out of it.
+      private long counted;
+      private long given;
+
       Visit(Leg leg, Batch rows, long leastAllowance, boolean diverted) {
         this.diverted = diverted;
         this.leg = leg;
@@ -119,6 +123,10 @@ final class ConjunctionOperator implements Operator {
       boolean timed() {
         int outer = run.enter(leg.counter());
         boolean wanted = complete();
+        if (restart != null) {
+          // Its rows were cut short and thrown away, so they tell neither history nor a reader.
+          run.count(leg.counter(), -counted, -given);
+        }
         run.leave(outer);
         return wanted;
       }
@@ -132,7 +140,7 @@ final class ConjunctionOperator implements Operator {
         if (side != null) {
           return side.join(rows, joined -> restart == null && follow(side.last().next(), joined));
         }
-        run.countInput(leg.counter(), rows);
+        counted = run.countInput(leg.counter(), rows);
 
         Operator operator = members.operators[leg.member()];
         if (!(operator instanceof MatchOperator pattern)) {
@@ -163,6 +171,7 @@ final class ConjunctionOperator implements Operator {
         run.took(Shortcut.REORDERED_JOIN);
         int left = rows.size() - done;
         run.count(leg.counter(), -left, 0);
+        counted -= left;
         Batch rest = rows.range(done, rows.size());
         // The allowance grows with each detour, so two orders cannot hand rows back for ever.
         return new Visit(detour, rest, 2 * allowance + 1, false).timed();
@@ -199,6 +208,7 @@ final class ConjunctionOperator implements Operator {
       @Override
       public boolean accept(Batch output) {
         run.count(leg.counter(), 0, output.size());
+        given += output.size();
         run.passed(output.size());
         long bytes = run.reserveNewColumns(rows, output);
         boolean wanted = restart == null && follow(leg.next(), output);
@@ -214,7 +224,9 @@ final class ConjunctionOperator implements Operator {
       @Override
       public boolean takes(int row, long ofRow) {
         shorter = shorter == null ? new ShorterLists(run, members, leg, rows) : shorter;
-        return shorter.takes(row, ofRow);
+        boolean taken = shorter.takes(row, ofRow);
+        counted -= taken ? 1 : 0;
+        return taken;
       }
 
       @Override

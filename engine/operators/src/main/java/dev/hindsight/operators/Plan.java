@@ -172,7 +172,19 @@ public sealed interface Plan {
    * @param fanOut the rows that the optimizer expects for each row in
    */
   record Member(
-      Plan plan, int item, int[] mentions, int[] binds, int[] needs, long after, double fanOut) {}
+      Plan plan, int item, int[] mentions, int[] binds, int[] needs, long after, double fanOut) {
+    /**
+     * Turns a counter into an {@code item} that counts the member in any place that it takes, and
+     * back. A plain one counts it only where it asks what was planned, which is what history needs.
+     */
+    public static int anywhere(int counter) {
+      return Stage.UNCOUNTED - 1 - counter;
+    }
+
+    boolean isCountedAnywhere() {
+      return item < Stage.UNCOUNTED;
+    }
+  }
 
   /**
    * One stage of a {@link Sequence}.

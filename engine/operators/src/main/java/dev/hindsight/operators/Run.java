@@ -360,8 +360,10 @@ public abstract class Run implements Scope {
   }
 
   /** Counts the rows that go into a step, unless they have been through it before. */
-  final void countInput(int item, Batch input) {
-    count(item, split != null && split.repeats(input) ? 0 : input.size(), 0);
+  final int countInput(int item, Batch input) {
+    int rows = split != null && split.repeats(input) ? 0 : input.size();
+    count(item, rows, 0);
+    return rows;
   }
 
   /** Runs a plan for one part of its driving scan. */
@@ -390,6 +392,11 @@ public abstract class Run implements Scope {
 
   protected final void timeStepsOn(@Nullable StepClock stepClock) {
     clock = stepClock;
+  }
+
+  /** Whether a user is to be shown each step's rows and time. */
+  public final boolean isAnalyzed() {
+    return clock != null;
   }
 
   /** Begins a step's time, if that is wanted. The result is for {@link #leave}. */

@@ -24,6 +24,7 @@ final class SideJoin implements MatchOperator.Watch {
   private final long[] given;
 
   private long mostReads;
+  private boolean joinedBefore;
   private @Nullable JoinTable table;
   private int[] slots = {};
 
@@ -127,11 +128,13 @@ final class SideJoin implements MatchOperator.Watch {
    */
   boolean join(Batch rows, Sink sink) {
     run.took(Shortcut.SIDE_JOIN);
+    long times = !members.countsAnywhere() ? rows.size() : joinedBefore ? 0 : 1;
+    joinedBefore = true;
     for (int at = 0; at < legs.size(); at++) {
       run.count(
           legs.get(at).counter(),
-          given[at] * rows.size(),
-          at + 1 < legs.size() ? given[at + 1] * rows.size() : 0);
+          given[at] * times,
+          at + 1 < legs.size() ? given[at + 1] * times : 0);
     }
     JoinTable side = table;
     if (side == null) {

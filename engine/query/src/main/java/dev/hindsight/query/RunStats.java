@@ -26,4 +26,9 @@ public record RunStats(
   public RunStats withWork(Work other) {
     return new RunStats(rowsIn, rowsOut, other, stores, resultRows, finished, disturbed, detoured);
   }
+
+  public RunStats withoutCounts() {
+    long[] none = new long[rowsIn.length];
+    return new RunStats(none, none, work, stores, resultRows, finished, disturbed, detoured);
+  }
 }

@@ -16,6 +16,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Deadline;
@@ -141,6 +142,11 @@ public final class TestFederation implements Network, AutoCloseable {
   /** The host's nodes hold the store too. */
   public void mirror(int store, int host) {
     catalog = catalog.apply(new LayoutChange.AddMirror("s" + store, "s" + host));
+  }
+
+  @Override
+  public int level() {
+    return Release.THIRD_LEVEL;
   }
 
   public EventLoopGroup loops() {

@@ -7,6 +7,7 @@ import dev.hindsight.core.Encoder;
  * Totals over runs of one plan.
  *
  * @param stores the mask of the stores that were contacted
+ * @param work of all runs, those that were cut off included
  * @param logWork of the runs that finished
  * @param logLatency of the runs that finished, in nanoseconds
  */
@@ -27,6 +28,10 @@ public record Runs(
         logLatency.limitedTo(REMEMBERED_RUNS).plus(newer.logLatency));
   }
 
+  /**
+   * The work for each run that finished. A run that was cut off would have needed at least what it
+   * had done, and this is the usual estimate of a mean from such censored values.
+   */
   public double meanWork() {
     return work / Math.max(1, count - failed);
   }

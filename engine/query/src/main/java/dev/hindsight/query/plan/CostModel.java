@@ -61,7 +61,12 @@ final class CostModel {
     if (searches && effect.fanOut > SEARCH_ROWS) {
       effect = new Effect(SEARCH_ROWS, 0, true, List.of());
     }
-    double fanOut = effect.learnable ? estimates.fanOut(step, effect.fanOut) : effect.fanOut;
+    double fanOut =
+        !effect.learnable
+            ? effect.fanOut
+            : item.isEstimatedFromParts()
+                ? estimates.fanOutOfWhole(step, effect.fanOut)
+                : estimates.fanOut(step, effect.fanOut);
     int cells = item.variables().possible().minus(keys).size();
     Flow next;
     if (item.operation() instanceof Pattern pattern) {

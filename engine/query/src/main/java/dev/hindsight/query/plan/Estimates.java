@@ -6,10 +6,19 @@ public interface Estimates {
   Estimates CATALOG = (_, fromCatalog) -> fromCatalog;
 
   /**
-   * The rows out for each row in. It is asked about triple patterns, closures, filters, negations
-   * and subqueries. The fan-out of an OPTIONAL or a UNION follows from its parts.
+   * The rows out for each row in. It is asked about triple patterns, filters and MINUS. The fan-out
+   * of an OPTIONAL or a UNION follows from its parts.
    */
   double fanOut(Step step, double fromCatalog);
+
+  /**
+   * The rows out for each row in of a closure, an EXISTS or a subquery. The estimate {@code
+   * fromParts} already has what is believed of the steps inside it, so no correction that was
+   * learned against an earlier such estimate may be applied on top.
+   */
+  default double fanOutOfWhole(Step step, double fromParts) {
+    return fanOut(step, fromParts);
+  }
 
   /** The matches for each key that a look-up is known to have at least. */
   default double leastMatches(Lookup lookup) {
@@ -23,6 +32,11 @@ public interface Estimates {
       @Override
       public double fanOut(Step step, double fromCatalog) {
         return beliefs.fanOut(step, fromCatalog);
+      }
+
+      @Override
+      public double fanOutOfWhole(Step step, double fromParts) {
+        return beliefs.fanOutOfWhole(step, fromParts);
       }
 
       @Override

@@ -27,4 +27,9 @@ record Item(
   boolean canRun(Slots placed, Slots certain) {
     return placed.containsAll(after) && certain.containsAll(needs);
   }
+
+  /** Whether its fan-out is worked out from those of the steps in its own blocks. */
+  boolean isEstimatedFromParts() {
+    return !operation.blocks().isEmpty() && !(operation instanceof Operation.Minus);
+  }
 }

@@ -187,6 +187,11 @@ public final class Outline {
     return items.get(item).operation().blocks().stream().map(Block::id).toList();
   }
 
+  /** Whether an item's fan-out is worked out from those of the steps inside it. */
+  public boolean isEstimatedFromParts(int item) {
+    return items.get(item).isEstimatedFromParts();
+  }
+
   Block root() {
     return root;
   }

@@ -28,6 +28,16 @@ public final class PlanBuilder {
     OVERLAY
   }
 
+  /** Whom the rows of each step are counted for. */
+  public enum Counting {
+    /** Only where a step runs as planned, so that its fan-out means the same in every run. */
+    FOR_HISTORY,
+    /** Wherever a step runs. */
+    FOR_ANALYSIS,
+    /** As for analysis, but replicas below level 3 can count only steps that keep their place. */
+    FOR_ANALYSIS_AT_GATEWAY
+  }
+
   /**
    * A plan, and the width of its batches.
    *
@@ -41,6 +51,7 @@ public final class PlanBuilder {
   private final Choices choices;
   private final Sources sources;
   private final Mode mode;
+  private final Counting counting;
   private final Leaves leaves;
   private final int keySlot;
   private final SubqueryPlans subqueries;
@@ -70,7 +81,14 @@ public final class PlanBuilder {
   /** The most memory that one of its modifiers is known to need. */
   private long expectedBytes;
 
-  private PlanBuilder(Outline outline, Choices choices, Sources sources, Mode mode, Leaves leaves) {
+  private PlanBuilder(
+      Outline outline,
+      Choices choices,
+      Sources sources,
+      Mode mode,
+      Counting counting,
+      Leaves leaves) {
+    this.counting = counting;
     this.choices = choices;
     this.sources = sources;
     this.mode = mode;
@@ -81,8 +99,13 @@ public final class PlanBuilder {
   }
 
   public static Built build(
-      Outline outline, Choices choices, Sources sources, Mode mode, Leaves leaves) {
-    PlanBuilder builder = new PlanBuilder(outline, choices, sources, mode, leaves);
+      Outline outline,
+      Choices choices,
+      Sources sources,
+      Mode mode,
+      Counting counting,
+      Leaves leaves) {
+    PlanBuilder builder = new PlanBuilder(outline, choices, sources, mode, counting, leaves);
     Plan plan =
         builder.block(
             outline.root(),
@@ -212,11 +235,22 @@ public final class PlanBuilder {
     Choices.Move first = part.moves().getFirst();
     return part.moves().size() == 1
         ? item(block.items().get(first.position()), first.method(), part.before(), demand)
-        : Conjunctions.plan(block, part, demand, choices.blindRows(), this::item, this::counter);
+        : Conjunctions.plan(
+            block, part, demand, choices.blindRows(), this::item, this::memberCounter);
+  }
+
+  private int memberCounter(Item item) {
+    boolean anywhere =
+        shipped == null ? counting != Counting.FOR_HISTORY : counting == Counting.FOR_ANALYSIS;
+    return anywhere ? Plan.Member.anywhere(counter(item)) : counter(item);
+  }
+
+  private boolean isUncounted() {
+    return unplanned && counting == Counting.FOR_HISTORY;
   }
 
   private int counter(Item item) {
-    if (unplanned) {
+    if (isUncounted()) {
       return Plan.Stage.UNCOUNTED;
     }
     if (shipped == null) {
@@ -278,8 +312,9 @@ public final class PlanBuilder {
     counted.clear();
     expectedBytes = 0;
     RowDemand wanted = RowDemand.all(outputs, demand.distinct());
+    // The gateway counts a lone step's rows, unless they are reduced before they reach it.
     Plan plan =
-        inner.size() == 1
+        inner.size() == 1 && (reduction == null || counting == Counting.FOR_HISTORY)
             ? item(item, method, inner.getFirst().before(), wanted)
             : stages(block, valueJoins(block).gather(inner), wanted);
     boolean distinct = demand.distinct() && !outputs.containsAll(bindable.minus(settled));
@@ -317,7 +352,7 @@ public final class PlanBuilder {
         site.stores(),
         route,
         keySlot,
-        inner.size() == 1 || unplanned ? Plan.Stage.UNCOUNTED : item.id(),
+        inner.size() == 1 || isUncounted() ? Plan.Stage.UNCOUNTED : item.id(),
         demand.rows(),
         demand.forgets(),
         route == null || unplanned ? null : Lookup.of(item, route, keys));

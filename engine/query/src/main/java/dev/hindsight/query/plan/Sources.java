@@ -98,7 +98,7 @@ public final class Sources {
     return fetched.isEmpty() || block.items().stream().noneMatch(item -> fetched.get(item.id()));
   }
 
-  Catalog catalog() {
+  public Catalog catalog() {
     return catalog;
   }
 

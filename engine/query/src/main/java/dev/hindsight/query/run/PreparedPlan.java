@@ -125,14 +125,20 @@ public final class PreparedPlan {
       }
     }
     if (compiled == null) {
-      PlanBuilder.Built built =
-          PlanBuilder.build(outline, choices, sources, mode, new GatewayLeaves(catalog));
-      compiled = new Compiled(sources, built, Operators.compile(built.plan()));
+      compiled = compile(sources, mode, PlanBuilder.Counting.FOR_HISTORY);
     }
     others.addFirst(
         new Variant(catalog.summary(), catalog.layout(), stores, mode, coverage, compiled));
     variants = List.copyOf(others.subList(0, Math.min(MAX_VARIANTS, others.size())));
     return compiled;
+  }
+
+  /** Operators that are not kept. */
+  Compiled compile(Sources sources, PlanBuilder.Mode mode, PlanBuilder.Counting counting) {
+    PlanBuilder.Built built =
+        PlanBuilder.build(
+            outline, choices, sources, mode, counting, new GatewayLeaves(sources.catalog()));
+    return new Compiled(sources, built, Operators.compile(built.plan()));
   }
 
   /** All that the operators take from a summary is about the predicates of their patterns. */

@@ -3,6 +3,7 @@ package dev.hindsight.query.run;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Release;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.ForeignFeatures;
 import dev.hindsight.query.Query;
@@ -131,6 +132,9 @@ public final class QueryEngine {
         compiled = plan.compiled(query.catalog(), query.stores(), mode, Coverage.NONE);
         view = ShardView.empty();
       }
+      if (sink.clock() != null) {
+        compiled = plan.compile(compiled.sources(), mode, countingForAnalysis());
+      }
       try (QueryRun run =
           new QueryRun(
               federation,
@@ -161,6 +165,12 @@ public final class QueryEngine {
         mayReadCopy = false;
       }
     }
+  }
+
+  private PlanBuilder.Counting countingForAnalysis() {
+    return federation.network().level() >= Release.THIRD_LEVEL
+        ? PlanBuilder.Counting.FOR_ANALYSIS
+        : PlanBuilder.Counting.FOR_ANALYSIS_AT_GATEWAY;
   }
 
   private static @Nullable ShardView open(

@@ -341,7 +341,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     if (other == null) {
       return;
     }
-    if (other.finished()) {
+    if (other.finished() && isAnalyzed()) {
+      System.arraycopy(other.rowsIn(), 0, rowsIn(), 0, rowsIn().length);
+      System.arraycopy(other.rowsOut(), 0, rowsOut(), 0, rowsOut().length);
+      resultRows = other.resultRows();
+    } else if (other.finished()) {
       // History must hear of the hub, or this plan would look good for having stopped.
       int item = list.lookup().item();
       count(item, 0, rowsIn()[item] > 0 ? list.entries() : 0);
