@@ -160,6 +160,7 @@ class ReplanningTest {
     var outcome = laboratory.run(knownClass, it -> it.duel(PlanComparison.forRenewal(), bouts));
     tasks.take().run();
 
+    assertTrue(knownClass.study.history.runsOf(scan.id()).count() > 0);
     assertEquals(PlanComparison.Verdict.FAILS, outcome.join().result().verdict());
   }
 
