@@ -17,6 +17,7 @@ import dev.hindsight.bench.report.Tally;
 import dev.hindsight.bench.shape.QueryText;
 import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.traffic.FolderTraffic;
+import dev.hindsight.bench.traffic.HeavyTraffic;
 import dev.hindsight.bench.traffic.ModelTraffic;
 import dev.hindsight.bench.traffic.Query;
 import dev.hindsight.bench.traffic.Traffic;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Spec;
     description = "Generate workloads, drive them against SPARQL endpoints and check the answers.",
     subcommands = {
       RunCommand.class,
+      TimeCommand.class,
       DashboardsCommand.class,
       WritesCommand.class,
       GoodputCommand.class,
@@ -141,7 +143,9 @@ public final class BenchCommand {
     Workload workload = options.create();
     Map<String, String> texts =
         workload.reports().map(Dashboards::examples).orElseGet(LinkedHashMap::new);
-    if (texts.isEmpty()) {
+    if (workload.isHeavy()) {
+      new HeavyTraffic(workload, 0).examples(1).forEach(it -> texts.put(it.shape(), it.text()));
+    } else if (texts.isEmpty()) {
       SplittableRandom random = new SplittableRandom(options.seed);
       for (Shape shape : workload.shapes()) {
         long[] row = workload.constants().draw(shape, 0.5, random);
@@ -169,11 +173,17 @@ public final class BenchCommand {
       @Mixin WorkloadOptions options,
       @Option(
               names = "--draws",
-              description = "Default: one for each 50 edges, from 200,000 to 10 million.")
+              description =
+                  "Default: one for each 50 edges, from 200,000 to 10 million; 10,000 for heavy.")
           @Nullable Integer draws,
       @Parameters(paramLabel = "FILE") Path file)
       throws IOException {
     Workload workload = options.create();
+    if (workload.isHeavy()) {
+      int wanted = draws != null ? draws : HeavyTraffic.USUAL_DRAWS;
+      workload.outcomes().using(file, () -> new HeavyTraffic(workload, wanted));
+      return;
+    }
     int wanted = draws != null ? draws : ModelTraffic.usualDraws(workload);
     ModelTraffic.prepared(workload, new ModelTraffic.Options(wanted, 0, false), file);
   }
@@ -206,10 +216,7 @@ public final class BenchCommand {
               description = "Queries for each generated shape. Default: 3.")
           int each)
       throws IOException {
-    Traffic traffic =
-        folder != null
-            ? new FolderTraffic(folder)
-            : new ModelTraffic(options.create(), new ModelTraffic.Options(0, 0, false));
+    Traffic traffic = folder != null ? new FolderTraffic(folder) : withoutSample(options.create());
     List<Query> queries = traffic.examples(each);
     if (queries.isEmpty()) {
       throw new IllegalArgumentException("there is no query with an expected answer to check");
@@ -300,6 +307,12 @@ public final class BenchCommand {
     out()
         .printf("%,d triples in %.1f s: %,.0f a second%n", triples, seconds, triples / seconds)
         .flush();
+  }
+
+  private static Traffic withoutSample(Workload workload) {
+    return workload.isHeavy()
+        ? new HeavyTraffic(workload, 0)
+        : new ModelTraffic(workload, new ModelTraffic.Options(0, 0, false));
   }
 
   private PrintWriter out() {

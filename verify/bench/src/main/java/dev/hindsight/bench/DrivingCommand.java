@@ -10,6 +10,7 @@ import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Summary;
 import dev.hindsight.bench.report.Tally;
 import dev.hindsight.bench.traffic.FolderTraffic;
+import dev.hindsight.bench.traffic.HeavyTraffic;
 import dev.hindsight.bench.traffic.ModelTraffic;
 import dev.hindsight.bench.traffic.Traffic;
 import dev.hindsight.bench.workload.Workload;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -81,7 +83,7 @@ abstract class DrivingCommand implements Callable<Integer> {
   @Option(
       names = "--draws",
       description =
-          "Recurring queries to draw and answer beforehand. Default: one for each 50 edges, from 200,000 to 10 million.")
+          "Recurring queries to draw and answer beforehand. Default: one for each 50 edges, from 200,000 to 10 million; 10,000 for heavy.")
   @Nullable Integer draws;
 
   @Option(
@@ -106,8 +108,11 @@ abstract class DrivingCommand implements Callable<Integer> {
   abstract List<Report> drive(Driver driver) throws IOException;
 
   int draws() {
-    return draws != null
-        ? draws
+    if (draws != null) {
+      return draws;
+    }
+    return workload().isHeavy()
+        ? Math.clamp(mostQueries(), 1, HeavyTraffic.USUAL_DRAWS)
         : Math.clamp(
             mostQueries(), ModelTraffic.LEAST_USUAL_DRAWS, ModelTraffic.usualDraws(workload()));
   }
@@ -153,16 +158,26 @@ abstract class DrivingCommand implements Callable<Integer> {
     if (shapesFolder != null) {
       return new FolderTraffic(shapesFolder);
     }
+    if (workload().isHeavy()) {
+      Supplier<HeavyTraffic> maker = () -> new HeavyTraffic(workload(), draws());
+      HeavyTraffic traffic =
+          prepared == null ? maker.get() : workload().outcomes().using(prepared, maker);
+      tellDrawn(traffic.different());
+      return traffic;
+    }
     ModelTraffic traffic =
         prepared == null
             ? new ModelTraffic(workload(), trafficOptions())
             : ModelTraffic.prepared(workload(), trafficOptions(), prepared);
+    tellDrawn(traffic.different());
+    return traffic;
+  }
+
+  private void tellDrawn(long different) {
     if (draws() > 1 && !quiet) {
       PrintWriter err = requireNonNull(spec).commandLine().getErr();
-      err.printf("%,d queries drawn, %,d of them different%n", draws(), traffic.different())
-          .flush();
+      err.printf("%,d queries drawn, %,d of them different%n", draws(), different).flush();
     }
-    return traffic;
   }
 
   Workload workload() {

@@ -6,6 +6,7 @@ import dev.hindsight.bench.graph.Slice;
 import dev.hindsight.bench.shape.Evaluator;
 import dev.hindsight.bench.shape.QueryText;
 import dev.hindsight.bench.shape.Shape;
+import dev.hindsight.bench.traffic.HeavyTraffic;
 import dev.hindsight.bench.traffic.ModelTraffic;
 import dev.hindsight.bench.traffic.ModelTraffic.Draw;
 import dev.hindsight.bench.workload.Workload;
@@ -41,6 +42,10 @@ final class Profile {
 
   void print() throws IOException {
     data();
+    if (workload.isHeavy()) {
+      HeavyProfile.print(new HeavyTraffic(workload, HeavyProfile.DRAWS), out);
+      return;
+    }
     shapes();
     traffic();
     difficulty();

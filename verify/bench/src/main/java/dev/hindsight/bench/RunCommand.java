@@ -4,6 +4,7 @@ import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
+import dev.hindsight.bench.report.Summary;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -40,6 +41,9 @@ final class RunCommand extends TimedCommand {
     Load load = load(rate, clients, warmupSeconds, seconds).withBaseline(baselineShare);
     Report report = driver.run(load, start(), progress());
     publish(report, new Chart("Run", report));
+    if (shapesFolder == null && workload().isHeavy()) {
+      Summary.printWeight(report, timeoutSeconds, out());
+    }
     if (report.queries().answered() == 0) {
       throw new IOException("no query was answered");
     }

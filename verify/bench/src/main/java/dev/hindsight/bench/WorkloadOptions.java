@@ -10,7 +10,7 @@ final class WorkloadOptions {
   @Option(
       names = "--workload",
       paramLabel = "NAME",
-      description = "standin (the default), hostile, hubs or dashboards.")
+      description = "standin (the default), hostile, hubs, dashboards or heavy.")
   String name = "standin";
 
   @Option(
@@ -29,9 +29,10 @@ final class WorkloadOptions {
           case "hostile" -> Workload.Name.HOSTILE;
           case "hubs" -> Workload.Name.HUBS;
           case "dashboards" -> Workload.Name.DASHBOARDS;
+          case "heavy" -> Workload.Name.HEAVY;
           default ->
               throw new IllegalArgumentException(
-                  "--workload is standin, hostile, hubs or dashboards, not " + name);
+                  "--workload is standin, hostile, hubs, dashboards or heavy, not " + name);
         };
     return Workload.of(workload, count(edges), seed);
   }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.bench.dashboard.Dashboards;
 import dev.hindsight.bench.graph.Part;
+import dev.hindsight.bench.traffic.HeavyTraffic;
 import dev.hindsight.bench.traffic.ModelTraffic;
 import dev.hindsight.bench.workload.Workload;
 import java.io.IOException;
@@ -20,7 +21,7 @@ class FrozenWorkloadsTest {
   @Test
   void dataAndQueriesAreUnchanged() {
     assertEquals(
-        List.of(257096720L, 1920535479L, 1287796357L, 1568863303L),
+        List.of(257096720L, 1920535479L, 1287796357L, 1568863303L, 220808343L),
         Stream.of(Workload.Name.values()).map(FrozenWorkloadsTest::checksum).toList());
   }
 
@@ -33,6 +34,11 @@ class FrozenWorkloadsTest {
       if (name == Workload.Name.DASHBOARDS) {
         String panels = Dashboards.examples(workload.reports().orElseThrow()).toString();
         out.write(panels.getBytes(StandardCharsets.UTF_8));
+      } else if (name == Workload.Name.HEAVY) {
+        for (HeavyTraffic.Draw draw : new HeavyTraffic(workload, 400).sample()) {
+          out.write(draw.query().form());
+          out.write(draw.entries());
+        }
       } else {
         ModelTraffic traffic = new ModelTraffic(workload, new ModelTraffic.Options(0, 0, false));
         for (ModelTraffic.Draw draw : traffic.measure(3000)) {

@@ -4,6 +4,9 @@ import io.netty.handler.codec.http.HttpResponse;
 
 /** One request, and who hears its outcome. Exactly one of the two outcome methods is called. */
 interface Call {
+  /** The cause of a failure when the driver stops waiting for a response. */
+  String TOO_LATE = "no answer in time";
+
   /** When it was due, by {@link System#nanoTime}. */
   long due();
 

@@ -79,7 +79,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (call != null
         && (call.due() - dueBefore < 0
             || (sentNanos - sentBefore < 0 && head == null && pool.mayResend(call)))) {
-      lost("no answer in time");
+      lost(Call.TOO_LATE);
     }
   }
 

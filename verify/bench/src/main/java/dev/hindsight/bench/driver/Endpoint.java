@@ -3,7 +3,6 @@ package dev.hindsight.bench.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.bench.answer.Answer;
-import dev.hindsight.bench.answer.JsonResults;
 import dev.hindsight.bench.dashboard.Server;
 import dev.hindsight.bench.traffic.Query;
 import io.netty.handler.ssl.JdkSslContext;
@@ -114,7 +113,7 @@ public final class Endpoint {
                   out.write(query.form());
                   out.write(moreFields.getBytes(UTF_8));
                 }));
-    return JsonResults.read(body, body.length);
+    return query.read(body, body.length);
   }
 
   /** Posts each form to the next of the endpoints. */

@@ -80,6 +80,11 @@ public final class Processes {
     return used;
   }
 
+  /** The CPU time so far of all the server's processes. */
+  public double cpuSeconds() {
+    return nodes.stream().mapToDouble(node -> cpuSeconds(node.process)).sum();
+  }
+
   /** The CPU time so far; for a process that has ended, what it was last seen to have used. */
   public double cpuSeconds(ProcessHandle process) {
     process.info().totalCpuDuration().ifPresent(used -> lastSeen.put(process.pid(), used));

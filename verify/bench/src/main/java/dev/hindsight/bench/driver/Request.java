@@ -81,6 +81,9 @@ abstract class Request implements Call {
   @Override
   public void failed(String cause) {
     score.error(series + ": " + cause);
+    if (cause.equals(TOO_LATE) || cause.startsWith("504 ")) {
+      count(tally -> tally.count(Count.FAILED, 1), Tallies.TIMEOUTS);
+    }
     unanswered(false);
     end(tally -> tally.count(Count.FAILED, 1));
   }

@@ -3,7 +3,6 @@ package dev.hindsight.bench.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.bench.answer.Answer;
-import dev.hindsight.bench.answer.JsonResults;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Tallies;
 import dev.hindsight.bench.report.Tally;
@@ -149,7 +148,7 @@ final class Sender {
 
     @Override
     Consumer<Tally> succeeded(HttpResponse head, byte[] body, int length) {
-      Answer answer = JsonResults.read(body, length);
+      Answer answer = query.read(body, length);
       Verdict verdict = query.judge(answer, bulk.since(sentPhase));
       if (verdict == Verdict.WRONG) {
         score.report.problem(Report.WRONG + query.describe(answer));

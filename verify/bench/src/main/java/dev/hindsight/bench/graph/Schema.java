@@ -124,7 +124,8 @@ public final class Schema {
     return domain;
   }
 
-  private Property property(String name) {
+  /** The predicate with that prefixed name. One without a prefix is the schema's own. */
+  public Property property(String name) {
     String prefixed = name.contains(":") ? name : "v:" + name;
     String[] parts = prefixed.split(":");
     String iri = prefixes.get(parts[0]) + parts[1];

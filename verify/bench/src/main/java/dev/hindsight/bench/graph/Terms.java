@@ -26,11 +26,11 @@ public final class Terms {
     return term & ((1L << VALUE_BITS) - 1);
   }
 
-  static int unit(long entity) {
+  public static int unit(long entity) {
     return (int) (value(entity) >>> PLACE_BITS);
   }
 
-  static int place(long entity) {
+  public static int place(long entity) {
     return (int) entity & ((1 << PLACE_BITS) - 1);
   }
 }

@@ -15,7 +15,6 @@ final class Weaver {
   static final int TOPICS = 32;
 
   private static final double SAME_TOPIC_SHARE = 0.5;
-  private static final double OTHER_UNIT_SHARE = 0.25;
 
   private final SplittableRandom random;
   private final int subjects;
@@ -61,7 +60,7 @@ final class Weaver {
           covered[draw < covered.length ? draw : skewed(covered.length, law.subjectSkew())];
       Edge edge = random.nextBoolean() ? shadow(subject, law.shadowed()) : null;
       if (edge == null) {
-        edge = new Edge(subject, object(subject, law.objectSkew()), shift());
+        edge = new Edge(subject, object(subject, law.objectSkew()), shift(law.crossing()));
       }
       if (add(edge) && law.symmetric()) {
         add(edge.reversed(units));
@@ -91,10 +90,10 @@ final class Weaver {
     return random.nextDouble() < SAME_TOPIC_SHARE && inTopic < objects ? inTopic : object;
   }
 
-  private int shift() {
+  private int shift(double crossing) {
     // Always two draws, so that the base graph does not depend on the number of units.
     int far = random.nextInt(1 << 30) % units;
-    return random.nextDouble() < OTHER_UNIT_SHARE ? far : 0;
+    return random.nextDouble() < crossing ? far : 0;
   }
 
   private int skewed(int size, double skew) {

@@ -12,6 +12,7 @@ public sealed interface Wiring {
    * @param degree the mean number of edges drawn for such a subject
    * @param symmetric whether each edge is also stored backwards
    * @param shadowed a path that half of the edges close to a cycle, or empty
+   * @param crossing the share of the other edges whose object may lie in any unit
    */
   record PowerLaw(
       double coverage,
@@ -19,14 +20,20 @@ public sealed interface Wiring {
       double subjectSkew,
       double objectSkew,
       boolean symmetric,
-      List<Step> shadowed)
+      List<Step> shadowed,
+      double crossing)
       implements Wiring {
     public PowerLaw bothWays() {
-      return new PowerLaw(coverage, degree, subjectSkew, objectSkew, true, shadowed);
+      return new PowerLaw(coverage, degree, subjectSkew, objectSkew, true, shadowed, crossing);
     }
 
     public PowerLaw shadowing(Step... path) {
-      return new PowerLaw(coverage, degree, subjectSkew, objectSkew, symmetric, List.of(path));
+      return new PowerLaw(
+          coverage, degree, subjectSkew, objectSkew, symmetric, List.of(path), crossing);
+    }
+
+    public PowerLaw crossing(double share) {
+      return new PowerLaw(coverage, degree, subjectSkew, objectSkew, symmetric, shadowed, share);
     }
   }
 
@@ -34,7 +41,7 @@ public sealed interface Wiring {
   record Hierarchy() implements Wiring {}
 
   static PowerLaw many(double coverage, double degree, double subjectSkew, double objectSkew) {
-    return new PowerLaw(coverage, degree, subjectSkew, objectSkew, false, List.of());
+    return new PowerLaw(coverage, degree, subjectSkew, objectSkew, false, List.of(), 0.25);
   }
 
   static PowerLaw one(double coverage, double objectSkew) {

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
 public final class Summary {
   /** A shape needs so many queries before its median is quoted. */
   private static final int LEAST_QUERIES = 5;
+
+  private static final int WORST_SHAPES = 10;
 
   private Summary() {}
 
@@ -85,6 +88,43 @@ public final class Summary {
       out.println("  counts as goodput: " + (report.sustained() ? "yes" : "no"));
     }
     out.flush();
+  }
+
+  /** Prints the shapes that took the most time in all, and then one line with the main figures. */
+  public static void printWeight(Report report, int timeoutSeconds, PrintWriter out) {
+    ToDoubleFunction<Tally> millis =
+        it -> it.answered() * it.meanMillis() + 1000.0 * timeoutSeconds * it.count(Count.FAILED);
+    Map<String, Tally> shapes = new Tallies().add(report.shapes).add(report.baselineShapes).all();
+    double all = shapes.values().stream().mapToDouble(millis).sum();
+    shapes.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.comparingDouble(millis).reversed()))
+        .limit(WORST_SHAPES)
+        .forEach(
+            shape -> {
+              Tally it = shape.getValue();
+              out.printf(
+                  "  %4.1f%% of the time: %s, %d sent, %d unanswered, p50 %.0f ms, max %.0f ms%n",
+                  100 * millis.applyAsDouble(it) / all,
+                  shape.getKey(),
+                  it.requests(),
+                  it.unanswered(),
+                  it.millis(50),
+                  it.mostMillis());
+            });
+    Tally queries = report.queries();
+    out.printf(
+        "%.1f ms of CPU a query, %.1f queries/s, p50 %.1f ms, p99 %.0f ms, max answered %.0f ms,"
+            + " %d sent, %d timed out, %d refused, %d failed in all, %d wrong%n",
+        report.serverCpuMillisPerQuery(),
+        report.throughput(),
+        queries.millis(50),
+        queries.millis(99),
+        queries.mostMillis(),
+        queries.requests(),
+        report.totals.get(Tallies.TIMEOUTS).requests(),
+        queries.count(Count.REFUSED),
+        queries.count(Count.FAILED),
+        report.wrong());
   }
 
   private static void printPanels(Tally panels, PrintWriter out) {

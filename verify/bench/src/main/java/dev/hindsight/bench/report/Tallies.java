@@ -39,6 +39,9 @@ public final class Tallies {
   /** The same, without the time that each waited in the driver to be sent. */
   public static final String REFUSALS_ONCE_SENT = "sent 429s";
 
+  /** The requests that failed for lack of time, counted again here. */
+  public static final String TIMEOUTS = "timeouts";
+
   /** The tries that were given up for another, counted here as failures. */
   public static final String RESENT = "resent";
 

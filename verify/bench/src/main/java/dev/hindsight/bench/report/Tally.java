@@ -100,6 +100,11 @@ public final class Tally {
     return rank == 0 ? 0 : micros.getValueAtPercentile(100 * (rank - 0.5) / answered()) / 1000.0;
   }
 
+  /** The longest latency of the requests that were answered. */
+  public double mostMillis() {
+    return micros.getMaxValue() / 1000.0;
+  }
+
   /** The mean latency of the requests that were answered. */
   public double meanMillis() {
     return micros.getMean() / 1000;

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Endpoint;
 import dev.hindsight.bench.driver.Load;
-import dev.hindsight.bench.driver.Processes;
 import dev.hindsight.bench.report.Tally;
 import java.io.IOException;
 import java.util.List;
@@ -120,13 +119,8 @@ public final class Heavy {
 
   /** Waits, and returns the cores that the server used meanwhile. */
   private double coresUsed(int seconds) {
-    double before = cpuSeconds();
+    double before = driver.processes().cpuSeconds();
     Driver.sleepUntil(System.nanoTime() + seconds * SECOND_NANOS);
-    return (cpuSeconds() - before) / seconds;
-  }
-
-  private double cpuSeconds() {
-    Processes processes = driver.processes();
-    return processes.nodes().stream().mapToDouble(it -> processes.cpuSeconds(it.process())).sum();
+    return (driver.processes().cpuSeconds() - before) / seconds;
   }
 }

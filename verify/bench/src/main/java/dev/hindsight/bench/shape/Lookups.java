@@ -4,6 +4,7 @@ import dev.hindsight.bench.graph.Attribute;
 import dev.hindsight.bench.graph.Graph;
 import dev.hindsight.bench.graph.Link;
 import dev.hindsight.bench.graph.Property;
+import dev.hindsight.bench.graph.Terms;
 import dev.hindsight.bench.shape.Shape.Repeat;
 import dev.hindsight.bench.shape.Shape.Triple;
 import java.util.ArrayDeque;
@@ -14,7 +15,7 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 
 /** Answers one pattern with one end known, or both, from the model. */
-final class Lookups {
+public final class Lookups {
   static final int UNUSABLE = Integer.MAX_VALUE;
 
   /** What a path is taken to cost before it is walked. */
@@ -23,7 +24,7 @@ final class Lookups {
   private final Graph graph;
   private final boolean withBulk;
 
-  Lookups(Graph graph, boolean withBulk) {
+  public Lookups(Graph graph, boolean withBulk) {
     this.graph = graph;
     this.withBulk = withBulk;
   }
@@ -60,7 +61,7 @@ final class Lookups {
     return true;
   }
 
-  private boolean each(Property property, boolean forward, long known, LongPredicate visitor) {
+  public boolean each(Property property, boolean forward, long known, LongPredicate visitor) {
     Property.Uses uses = property.from(known, forward);
     for (Link link : uses.links()) {
       for (int i = degree(link, forward, known) - 1; i >= 0; i--) {
@@ -70,9 +71,26 @@ final class Lookups {
       }
     }
     for (Attribute attribute : uses.attributes()) {
-      long term = across(attribute, forward, known);
-      if (term != 0 && !visitor.test(term)) {
+      if (forward || attribute.values() instanceof Attribute.Identifier) {
+        long term = across(attribute, forward, known);
+        if (term != 0 && !visitor.test(term)) {
+          return false;
+        }
+      } else if (!eachWith(attribute, known, visitor)) {
         return false;
+      }
+    }
+    return true;
+  }
+
+  /** Finds the entities that have a value by trying every one, which takes long. */
+  private boolean eachWith(Attribute attribute, long value, LongPredicate visitor) {
+    for (int unit = 0; unit < graph.units(); unit++) {
+      for (int place = 0; place < graph.size(attribute.kind()); place++) {
+        long entity = Terms.entity(attribute.kind(), unit, place);
+        if (graph.value(attribute, entity) == value && !visitor.test(entity)) {
+          return false;
+        }
       }
     }
     return true;
@@ -82,7 +100,11 @@ final class Lookups {
     if (triple.repeat() != Repeat.ONCE) {
       return reachable(triple, true, subject).contains(object);
     }
-    Property.Uses uses = triple.property().from(subject, true);
+    return holds(triple.property(), subject, object);
+  }
+
+  public boolean holds(Property property, long subject, long object) {
+    Property.Uses uses = property.from(subject, true);
     for (Link link : uses.links()) {
       if ((withBulk || !link.bulk()) && graph.joins(link, subject, object)) {
         return true;

@@ -18,11 +18,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers what the {@link Evaluator} has answered, which is nearly all the work of preparing a
- * run. A file carries that to later runs and other machines. Any thread may call.
+ * Remembers what the models have answered, which is nearly all the work of preparing a run. A file
+ * carries that to later runs and other machines. Any thread may call.
  */
 public final class Outcomes {
   private static final long MARK = Fingerprint.hash("hindsight bench outcomes, format 1");
@@ -32,24 +33,40 @@ public final class Outcomes {
 
   /** As {@link Evaluator#answer}. */
   public @Nullable Outcome answer(Graph graph, boolean withBulk, Shape shape, long[] row) {
-    long key =
-        Dice.roll(graph.identity(), Fingerprint.hash(withBulk + QueryText.of(graph, shape, row)));
+    return answer(
+        graph,
+        withBulk + QueryText.of(graph, shape, row),
+        () -> Evaluator.answer(graph, withBulk, shape, row));
+  }
+
+  /** What a model gives for the query with this text. */
+  public @Nullable Outcome answer(Graph graph, String text, Supplier<@Nullable Outcome> model) {
+    long key = Dice.roll(graph.identity(), Fingerprint.hash(text));
     Optional<Outcome> outcome = known.get(key);
     if (outcome == null) {
-      outcome = Optional.ofNullable(Evaluator.answer(graph, withBulk, shape, row));
+      outcome = Optional.ofNullable(model.get());
       known.put(key, outcome);
     }
     return outcome.orElse(null);
   }
 
+  /** Makes something with the answers that a file has, and adds to it those that it lacked. */
+  public <T> T using(Path file, Supplier<T> maker) throws IOException {
+    read(file);
+    T made = maker.get();
+    write(file);
+    clear();
+    return made;
+  }
+
   /** Forgets all, to free the memory. */
-  public void clear() {
+  private void clear() {
     known.clear();
     stored = 0;
   }
 
   /** Adds those of a file, if it is there. */
-  public void read(Path file) throws IOException {
+  private void read(Path file) throws IOException {
     if (!Files.exists(file)) {
       return;
     }
@@ -72,7 +89,7 @@ public final class Outcomes {
   }
 
   /** Replaces the file in one step, unless it has them all. */
-  public void write(Path file) throws IOException {
+  private void write(Path file) throws IOException {
     if (known.size() == stored) {
       return;
     }

@@ -1,5 +1,6 @@
 package dev.hindsight.bench.shape;
 
+import dev.hindsight.bench.graph.Link;
 import dev.hindsight.bench.graph.Property;
 import java.util.List;
 import java.util.stream.Stream;
@@ -71,6 +72,11 @@ public record Shape(
         .flatMap(List::stream)
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** The links whose predicates its core reads. */
+  public List<Link> links() {
+    return core.stream().flatMap(triple -> triple.property().links().stream()).toList();
   }
 
   /** The stores that its patterns read, a bit each. */

@@ -95,11 +95,9 @@ public final class ModelTraffic implements Traffic {
   /** The same traffic, with the answers that a file has. Those that it lacked are added to it. */
   public static ModelTraffic prepared(Workload workload, Options options, Path file)
       throws IOException {
-    workload.outcomes().read(file);
-    ModelTraffic traffic = new ModelTraffic(workload, options, workload.outcomes()::answer);
-    workload.outcomes().write(file);
-    workload.outcomes().clear();
-    return traffic;
+    return workload
+        .outcomes()
+        .using(file, () -> new ModelTraffic(workload, options, workload.outcomes()::answer));
   }
 
   /** A sample that reads enough of a graph of that size for no cache to hold it. */
@@ -154,7 +152,7 @@ public final class ModelTraffic implements Traffic {
 
   @Override
   public Optional<Writes> writes() {
-    return Optional.of(new Writes(workload));
+    return Optional.of(new Writes(workload, shapes.stream().map(Shape::links).toList()));
   }
 
   /** A repeatable sample of the traffic, one-off shapes included, with its measures. */
@@ -247,7 +245,8 @@ public final class ModelTraffic implements Traffic {
             template.constants(row),
             ordered,
             before.answer(),
-            after.answer());
+            after.answer(),
+            Fingerprint.Numbers.AS_WRITTEN);
     return Optional.of(new Draw(shape, row, query, before));
   }
 }

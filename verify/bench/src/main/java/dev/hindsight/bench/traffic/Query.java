@@ -3,6 +3,8 @@ package dev.hindsight.bench.traffic;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.bench.answer.Answer;
+import dev.hindsight.bench.answer.Fingerprint.Numbers;
+import dev.hindsight.bench.answer.JsonResults;
 import java.net.URLDecoder;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class Query {
   private final Template template;
   private final long[] constants;
   private final boolean ordered;
+  private final Numbers numbers;
   private final @Nullable Answer withoutBulk;
   private final @Nullable Answer withBulk;
   private volatile @Nullable Answer firstSeen;
@@ -35,7 +38,26 @@ public final class Query {
       boolean ordered,
       @Nullable Answer withoutBulk,
       @Nullable Answer withBulk) {
-    this(shape, new Template(text), NO_CONSTANTS, ordered, withoutBulk, withBulk);
+    this(
+        shape,
+        new Template(text),
+        NO_CONSTANTS,
+        ordered,
+        withoutBulk,
+        withBulk,
+        Numbers.AS_WRITTEN);
+  }
+
+  /** A query whose answer has numbers that it computes, and that are compared by value. */
+  static Query computing(String shape, String text, boolean ordered, Answer answer) {
+    return new Query(
+        shape,
+        new Template(text),
+        NO_CONSTANTS,
+        ordered,
+        answer,
+        answer,
+        Numbers.BY_TYPE_AND_VALUE);
   }
 
   Query(
@@ -44,7 +66,9 @@ public final class Query {
       long[] constants,
       boolean ordered,
       @Nullable Answer withoutBulk,
-      @Nullable Answer withBulk) {
+      @Nullable Answer withBulk,
+      Numbers numbers) {
+    this.numbers = numbers;
     this.shape = shape;
     this.template = template;
     this.constants = constants;
@@ -64,6 +88,11 @@ public final class Query {
 
   public String text() {
     return URLDecoder.decode(new String(form(), UTF_8).substring(Template.FIELD.length()), UTF_8);
+  }
+
+  /** The answer in a response, which this overwrites, or null if it is not one complete result. */
+  public @Nullable Answer read(byte[] json, int length) {
+    return JsonResults.read(json, length, numbers);
   }
 
   /** Judges an answer, which is null if it was malformed, given the states that it may reflect. */

@@ -9,7 +9,6 @@ import dev.hindsight.bench.graph.Graph;
 import dev.hindsight.bench.graph.Link;
 import dev.hindsight.bench.graph.Placement;
 import dev.hindsight.bench.graph.Text;
-import dev.hindsight.bench.shape.Shape;
 import dev.hindsight.bench.shape.Zipf;
 import dev.hindsight.bench.workload.Workload;
 import java.net.URLEncoder;
@@ -69,11 +68,11 @@ public final class Writes {
   private final List<Write> history = new ArrayList<>();
   private final Deque<Write> deletable = new ArrayDeque<>();
 
-  Writes(Workload workload) {
+  /** {@code linksRead} has the links that each shape reads, the most popular shape first. */
+  Writes(Workload workload, List<List<Link>> linksRead) {
     this.workload = workload;
     this.graph = workload.graph();
-    this.linksByShape =
-        workload.shapes().stream().map(this::writable).filter(it -> !it.isEmpty()).toList();
+    this.linksByShape = linksRead.stream().map(this::writable).filter(it -> !it.isEmpty()).toList();
     this.popularity = Workload.popularity(linksByShape.size());
   }
 
@@ -161,9 +160,8 @@ public final class Writes {
     expected.endRow();
   }
 
-  private List<Link> writable(Shape shape) {
-    return shape.core().stream()
-        .flatMap(triple -> triple.property().links().stream())
+  private List<Link> writable(List<Link> links) {
+    return links.stream()
         .filter(link -> !link.bulk() && graph.edgesPerUnit(link) > 0)
         .filter(link -> link.to().domain().form() == Domain.Form.IRI)
         .toList();

@@ -33,7 +33,9 @@ public final class Workload {
     HOSTILE,
     HUBS,
     /** The stand-in, and adverse-event reports beside it. */
-    DASHBOARDS
+    DASHBOARDS,
+    /** Queries that read up to millions of entries. Its shapes are in the package {@code heavy}. */
+    HEAVY
   }
 
   private final Name name;
@@ -88,6 +90,19 @@ public final class Workload {
           () -> HubShapes.ranked(data, seed),
           random -> HubShapes.oneOff(data, random));
     }
+    if (name == Name.HEAVY) {
+      return new Workload(
+          name,
+          HeavySchema.graph(edges, seed),
+          outcomes,
+          List.of(),
+          () -> {
+            throw unsupported();
+          },
+          _ -> {
+            throw unsupported();
+          });
+    }
     Graph reference = new Graph(DrugSchema.create(), seed, REFERENCE_UNITS, 1);
     StandInShapes shapes = new StandInShapes(reference, outcomes);
     return new Workload(
@@ -106,9 +121,22 @@ public final class Workload {
     return new Workload(name, graph.inUnits(units), outcomes, mirrors, recurring, oneOffs);
   }
 
+  /** This workload with about that many edges, which may be fewer than {@link #LEAST_EDGES}. */
+  public Workload resized(long edges) {
+    return new Workload(name, graph.resized(edges), outcomes, mirrors, recurring, oneOffs);
+  }
+
   /** How traffic is spread over so many shapes. */
   public static Zipf popularity(int shapes) {
     return new Zipf(shapes, 1);
+  }
+
+  private static IllegalArgumentException unsupported() {
+    return new IllegalArgumentException("this command does not take --workload heavy");
+  }
+
+  public boolean isHeavy() {
+    return name == Name.HEAVY;
   }
 
   public Graph graph() {
