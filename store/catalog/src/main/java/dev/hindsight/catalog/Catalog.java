@@ -465,7 +465,7 @@ public final class Catalog {
         next.announced = next.announced.without(store, load);
       } else if (operation instanceof Standby.Step step) {
         next.settings = settings.plus(Standby.SETTING, Standby.text(step.to()));
-        if (step.endsKeys() && level() >= Standby.LEVEL) {
+        if (step.endsKeys() && level() >= Release.THIRD_LEVEL) {
           next.settings = next.settings.plus(Standby.KEYS_ENDED, Long.toString(next.version));
         }
       }

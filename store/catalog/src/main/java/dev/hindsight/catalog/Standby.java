@@ -22,7 +22,7 @@ public record Standby(boolean following, long era, long version, long keysThroug
   public static final long NOTHING = -1;
   public static final String SETTING = "standby/v1";
 
-  /** From level 2, the cluster's own version at the last step that {@link Step#endsKeys}. */
+  /** From level 3, the cluster's own version at the last step that {@link Step#endsKeys}. */
   static final String KEYS_ENDED = SETTING + "/keys-ended";
 
   /** The level from which a standby may lose a store, and a promoted cluster may be retired. */

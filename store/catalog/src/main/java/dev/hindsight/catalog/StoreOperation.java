@@ -66,8 +66,9 @@ public sealed interface StoreOperation
     /** What the patch is. */
     public enum Kind {
       REPLAY,
-      /** A replay whose rows are not as they were printed. */
+      /** A replay whose rows are not as they were printed. From level 3. */
       AMENDED_REPLAY,
+      /** From level 3. */
       UNDELETE
     }
   }

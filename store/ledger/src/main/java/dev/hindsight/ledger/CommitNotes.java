@@ -34,9 +34,9 @@ public record CommitNotes(long through, List<Time> times, List<HomeChange> homes
       REVERTED,
       /** Its writes in the span that is the name have been made again. From level 2 on. */
       REPLAYED,
-      /** The same by a patch that was edited. From level 2 on. */
+      /** Its writes in that span have been made again by an edited patch. From level 3 on. */
       AMENDED,
-      /** It has got back what the write just before that span deleted. From level 2 on. */
+      /** It has got back what the write just before that span deleted. From level 3 on. */
       UNDELETED
     }
 

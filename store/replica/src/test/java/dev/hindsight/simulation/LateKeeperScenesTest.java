@@ -58,15 +58,15 @@ class LateKeeperScenesTest extends ForkedScene {
     write("BC");
   }
 
-  /** A node of 0.4.0 might delete the log that gives way, or serve its commits. */
+  /** A node of an earlier release might delete the log that gives way, or serve its commits. */
   @Test
   void noLogGivesWayBeforeTheUpgradeIsFinished() {
     leaveAWriteOnC();
-    simulator.level = Release.SECOND_LEVEL - 1;
+    simulator.level = Release.SECOND_LEVEL;
     start("c");
     simulator.run(3_000);
     assertWaitsFor("an operator");
-    simulator.level = Release.SECOND_LEVEL;
+    simulator.level = Release.THIRD_LEVEL;
     assertServes();
     assertFenced("A");
   }

@@ -44,9 +44,9 @@ class BackupKeysTest {
     return succeeds("export", "--url=" + cluster.gateway()).lines().count();
   }
 
-  /** That of 0.4.0 has most of its writes as changes. */
+  /** Those of releases have most of their writes as changes, and that of 0.5.0 an origin. */
   @ParameterizedTest
-  @ValueSource(strings = {"format-3", "0.4.0"})
+  @ValueSource(strings = {"format-3", "0.4.0", "0.5.0"})
   void aKeptBackupIsRestoredWithItsKeys(String sample) throws IOException {
     try (TestCluster fresh = TestCluster.up("--stores=a,b", "--nodes=1", "--replicas=1")) {
       String url = "--url=" + fresh.gateway();
@@ -54,6 +54,8 @@ class BackupKeysTest {
       write(fresh, 7, "a", "b");
       assertEquals(40, quads(fresh));
       assertTrue(succeeds("stores", url).contains("urn:doc:"));
+      String stores = new Endpoint(fresh.gateway()).send("GET", "/stores", new byte[0]).text();
+      assertEquals(sample.equals("0.5.0"), stores.contains("\"noCopy\":true"), stores);
     }
   }
 

@@ -30,7 +30,10 @@ class KilledClustersTest {
     }
   }
 
-  /** Three members and three replicas, with tokens and a named graph from before the writers. */
+  /**
+   * Three members and three replicas, with tokens and a named graph from before the writers. Those
+   * of 0.5.0 are at level 2, and their logs have a rollback and a replay too.
+   */
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -42,7 +45,9 @@ class KilledClustersTest {
         "0.3.0-killed",
         "0.3.0-stopped",
         "0.4.0-killed",
-        "0.4.0-stopped"
+        "0.4.0-stopped",
+        "0.5.0-killed",
+        "0.5.0-stopped"
       })
   void membersWhoseLogsDifferKeepEveryWriteTokenAndHome(String sample) throws IOException {
     try (TestCluster cluster = reopen(sample)) {

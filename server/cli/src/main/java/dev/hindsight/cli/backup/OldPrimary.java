@@ -21,7 +21,8 @@ final class OldPrimary {
 
   /**
    * Whether all its gateways stop answering after a handover. Those of release 0.4.0 take it for a
-   * plain standby, and any cluster below {@link Standby#LEVEL} may have some.
+   * plain standby, and any cluster below {@link Standby#LEVEL} may have some. A gateway of 0.5.0
+   * does not give its cluster's level.
    */
   boolean fallsSilent() {
     return BaseBackup.listing(client).path("level").asInt() >= Standby.LEVEL;

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.core.Release;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.Decoder;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Where a backup was last added to from.
  *
  * @param url the gateway's address, at which a promotion looks for the old primary
- * @param gateways those of all its cluster's gateways, where it looks next
+ * @param gateways those of all its cluster's gateways, where it looks next. None below level 3
  * @param graphBases those under which that cluster has named the graphs of paths
  * @param noCopy the stores whose data must stay on their own nodes
  */
@@ -37,7 +38,9 @@ record Origin(String url, List<String> gateways, List<String> graphBases, List<S
     stores.values().removeIf(store -> !store.path("noCopy").asBoolean());
     return new Origin(
         client.url(),
-        Backup.texts(listing.path("gateways")),
+        listing.path("level").asInt() >= Release.THIRD_LEVEL
+            ? Backup.texts(listing.path("gateways"))
+            : List.of(),
         Backup.texts(listing.path("graphBases")),
         List.copyOf(stores.keySet()));
   }
@@ -49,11 +52,10 @@ record Origin(String url, List<String> gateways, List<String> graphBases, List<S
     }
     try {
       Decoder in = FILE.read(folder.resolve(NAME));
-      return new Origin(
-          in.string(),
-          in.list(Decoder::string),
-          in.list(Decoder::string),
-          in.list(Decoder::string));
+      String url = in.string();
+      List<String> graphBases = in.list(Decoder::string);
+      List<String> noCopy = in.list(Decoder::string);
+      return new Origin(url, in.hasMore() ? in.list(Decoder::string) : List.of(), graphBases, noCopy);
     } catch (IOException failure) {
       throw new Damaged(
           Usage.describe(failure)
@@ -65,11 +67,13 @@ record Origin(String url, List<String> gateways, List<String> graphBases, List<S
   void write(Path folder) throws IOException {
     FILE.write(
         folder.resolve(NAME),
-        out ->
-            out.string(url)
-                .list(gateways, Encoder::string)
-                .list(graphBases, Encoder::string)
-                .list(noCopy, Encoder::string));
+        out -> {
+          out.string(url).list(graphBases, Encoder::string).list(noCopy, Encoder::string);
+          // They come last, where release 0.5.0 does not look.
+          if (!gateways.isEmpty()) {
+            out.list(gateways, Encoder::string);
+          }
+        });
   }
 
   /** Where a promotion looks for the old primary, in order. */

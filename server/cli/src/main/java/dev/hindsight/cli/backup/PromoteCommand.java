@@ -211,7 +211,7 @@ public final class PromoteCommand implements Callable<Integer> {
     }
     Usage.require(
         fallsSilent,
-        "the old primary has not finished its upgrade from 0.4.0, and gateways of that release go on answering from old data. Stop its gateways"
+        "the old primary runs 0.5.0 or earlier, or has not finished its upgrade from 0.4.0, so it may have gateways of that release, which go on answering from old data. Stop its gateways"
             + (state.following()
                 ? ", and then run this again with --leave-primary. The standby has all its writes, and neither cluster takes any until then"
                 : ""));

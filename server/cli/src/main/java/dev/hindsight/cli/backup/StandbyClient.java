@@ -57,14 +57,21 @@ record StandbyClient(GatewayClient client) {
     JsonNode answer = client.json(client.request("/standby"));
     return new Status(
         Standby.parse(answer.required("state").asText()),
-        Backup.texts(answer.path("primary")),
+        Stream.concat(
+                Stream.ofNullable(answer.path("primary").textValue()),
+                Backup.texts(answer.path("primaryGateways")).stream())
+            .toList(),
         Backup.texts(answer.path("unavailable")));
   }
 
   /** Tells it where a promotion finds its primary. */
   void notePrimary(Standby state, List<String> addresses) throws IOException {
+    var request = step(state, state).header(StandbyGate.PRIMARY.toString(), addresses.getFirst());
+    String others = String.join(" ", addresses.subList(1, addresses.size()));
     client.json(
-        step(state, state).header(StandbyGate.PRIMARY.toString(), String.join(" ", addresses)));
+        others.isEmpty()
+            ? request
+            : request.header(StandbyGate.PRIMARY_GATEWAYS.toString(), others));
   }
 
   /** Keeps the first address. Two sites may give their gateways the same names, each its own. */

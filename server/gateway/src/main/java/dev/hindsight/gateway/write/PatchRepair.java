@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.write;
 
+import dev.hindsight.core.Release;
 import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.catalog.StoreOperation.Repair;
 import dev.hindsight.core.MemoryAccount;
@@ -89,10 +90,14 @@ public final class PatchRepair implements AutoCloseable {
             VersionSpan writes = purpose.writes;
             load.describe(
                 (catalog, record) -> {
-                  if (catalog.level() >= StoreOperation.Rewind.LEVEL
-                      && (given == null
-                          || catalog.history().includes(given.era, writes.through()))) {
+                  if (given != null && !catalog.history().includes(given.era, writes.through())) {
+                    return;
+                  }
+                  if (catalog.level() >= Release.THIRD_LEVEL) {
                     record.repair(store, kind, writes.after(), writes.through());
+                  } else if (catalog.level() >= StoreOperation.Rewind.LEVEL && purpose.replays) {
+                    // Level 2 has only this kind.
+                    record.repair(store, Repair.Kind.REPLAY, writes.after(), writes.through());
                   }
                 });
           }

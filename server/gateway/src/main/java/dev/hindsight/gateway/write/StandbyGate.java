@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.write;
 
+import dev.hindsight.core.Release;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Standby;
@@ -33,8 +34,12 @@ public final class StandbyGate {
 
   public static final AsciiString TO = AsciiString.cached("Hindsight-Standby-To");
 
-  /** With a step that has no data, where a promotion looks for the primary, with spaces between. */
+  /** With a step that has no data, the address at which a promotion looks for the primary. */
   public static final AsciiString PRIMARY = AsciiString.cached("Hindsight-Standby-Primary");
+
+  /** With {@link #PRIMARY}, the addresses to try next, with spaces between. Kept from level 3. */
+  public static final AsciiString PRIMARY_GATEWAYS =
+      AsciiString.cached("Hindsight-Standby-Primary-Gateways");
 
   /** With a step that has no data, it asks for a {@link HandoverLease} for the primary. */
   public static final AsciiString LEASE = AsciiString.cached("Hindsight-Standby-Lease");
@@ -104,7 +109,9 @@ public final class StandbyGate {
       Map<String, Object> answer = describe(Standby.of(call.catalog()));
       String primary = call.catalog().settings().get(PRIMARY_SETTING);
       if (primary != null && call.rights().admin() == Rights.ALL) {
-        answer.put("primary", List.of(primary.split(" ", -1)));
+        List<String> addresses = List.of(primary.split(" ", -1));
+        answer.put("primary", addresses.getFirst());
+        answer.put("primaryGateways", addresses.subList(1, addresses.size()));
       }
       if (Standby.isFollowing(call.catalog())) {
         long down = exchange.await(unwritable.get()) & call.rights().read();
@@ -131,6 +138,10 @@ public final class StandbyGate {
     Fiber.await(call.backend().writer().write(Write.EMPTY.asStep(step)));
     String primary = exchange.header(PRIMARY);
     if (primary != null) {
+      String others = exchange.header(PRIMARY_GATEWAYS);
+      if (others != null && call.catalog().level() >= Release.THIRD_LEVEL) {
+        primary += " " + others;
+      }
       exchange.notes().put("primary", primary);
       Fiber.await(call.backend().ledger().amend(new Change.Setting(PRIMARY_SETTING, primary)));
     }

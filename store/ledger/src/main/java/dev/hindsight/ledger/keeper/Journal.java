@@ -264,7 +264,7 @@ final class Journal implements AutoCloseable {
             : Stream.concat(
                     notes.alsoKeeping(keeps).keeps().stream()
                         .flatMap(store -> fenceFor(store, next, serving.contains(store.name()))),
-                    LostDrops.in(old, next, serving).stream()
+                    LostDrops.in(old, incoming).stream()
                         .flatMap(store -> fenceFor(store, next, false)))
                 .toList();
     note(notes.fencing(Stream.concat(notes.fences().stream(), fences.stream())));

@@ -2,8 +2,11 @@ package dev.hindsight.ledger.keeper;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.state.KeptLog;
 import java.io.IOException;
@@ -11,41 +14,43 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Finds the stores that a keeper's log has dropped, and that its next log still serves. A drop is
- * the one change that is acknowledged without its store's own keepers, so others must speak for it.
+ * Finds the stores that a keeper's log has dropped, and that its next log still has. A drop is the
+ * one change that is acknowledged without its store's own keepers, so others must speak for it.
  */
 final class LostDrops {
   private LostDrops() {}
 
-  /**
-   * It leaves out a store that the next log has changed since they parted. It blocks.
-   *
-   * @param serving see {@link Keep.Refill}
-   */
-  static List<Store> in(LogFolder old, Outline next, List<String> serving) throws IOException {
+  /** Gives them with their ids in the old log, and none below level 3. It blocks. */
+  static List<Store> in(LogFolder old, LogFolder next) throws IOException {
     Outline own = requireNonNull(old.outline());
-    List<Integer> suspects =
-        IntStream.range(0, Store.MAX_STORES)
-            .filter(id -> !hasLastNaming(next, own, id) && hasLastNaming(own, next, id))
-            .filter(id -> own.lostIn(next, id, false).isPresent())
-            .boxed()
-            .toList();
-    if (serving.isEmpty() || suspects.isEmpty()) {
+    Outline other = requireNonNull(next.outline());
+    if (IntStream.range(0, Store.MAX_STORES).allMatch(id -> own.lostIn(other, id, false).isEmpty())) {
       return List.of();
     }
-    KeptLog.Reader reader = new KeptLog.Reader(KeptLog.Observer.NONE);
-    old.readAll(reader::add);
-    reader.log().playOut(KeptLog.Observer.NONE);
-    Layout layout = reader.log().state().catalog().layout();
-    return layout.stores().stream()
-        .filter(store -> suspects.contains(store.id()) && serving.contains(store.name()))
-        .filter(store -> layout.shardsOf(store.id()).isEmpty())
+    Catalog present = lastCatalogOf(next);
+    if (present.level() < Release.THIRD_LEVEL) {
+      return List.of();
+    }
+    Layout lost = lastCatalogOf(old).layout();
+    return lost.stores().stream()
+        .filter(store -> present.layout().store(store.name()) != null)
+        .filter(store -> drops(lost, store.name()) > drops(present.layout(), store.name()))
         .toList();
   }
 
-  /** Whether a log has the last entry of another that names a store. */
-  private static boolean hasLastNaming(Outline log, Outline other, int store) {
-    long index = other.namings().get(store);
-    return index == 0 || log.lineage().contains(other.lineage().at(index));
+  private static Catalog lastCatalogOf(LogFolder log) throws IOException {
+    KeptLog.Reader reader = new KeptLog.Reader(KeptLog.Observer.NONE);
+    log.readAll(reader::add);
+    reader.log().playOut(KeptLog.Observer.NONE);
+    return reader.log().state().catalog();
+  }
+
+  /** How often a store has been dropped. Each drop ends one first shard that no split has made. */
+  private static long drops(Layout layout, String store) {
+    return layout.shards().stream()
+        .filter(shard -> layout.store(shard.store()).name().equals(store))
+        .filter(shard -> shard.parent() == Shard.NO_PARENT && shard.fromKey() == 0)
+        .filter(shard -> shard.isDropped() && !shard.isSalvaged())
+        .count();
   }
 }

@@ -20,9 +20,9 @@ import java.util.stream.Stream;
 final class RivalBranches {
   /**
    * Below it, a cold start leaves no branch behind. A leader of 0.4.0 might delete such a log, and
-   * a replica of 0.4.0 would serve its commits.
+   * a replica of 0.5.0 might serve its commits.
    */
-  static final int LEVEL = Release.SECOND_LEVEL;
+  static final int LEVEL = Release.THIRD_LEVEL;
 
   /**
    * The nodes that are on one branch.

@@ -318,7 +318,7 @@ final class WriteRules {
 
   private void advanceTo(Catalog next) {
     GraphHomes before = books.catalog.homes();
-    if (books.catalog.level() >= Release.SECOND_LEVEL
+    if (books.catalog.level() >= Release.THIRD_LEVEL
         ? next.homes().hasChangedFrom(before)
         : next.homes().hasGrownFrom(before)) {
       books.recent.addGraph(next.version());

@@ -1,5 +1,8 @@
 package dev.hindsight.ledger.state;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.hindsight.core.Release;
 import static dev.hindsight.ledger.Writes.LAYOUT;
 import static dev.hindsight.ledger.Writes.insert;
 import static dev.hindsight.ledger.Writes.iri;
@@ -91,7 +94,18 @@ class LedgerStateTest {
 
   @Test
   void aNameThatAStoreTakesFromAnotherConflictsWithAReadOfItsNames() {
-    assertCommitted(amend(new Change.RaiseLevel(2)));
+    assertRefused(Reason.READ_CHANGED, updateThatMissesATake(Release.THIRD_LEVEL));
+    assertCommitted(update(version(), ReadSet.graphNamesOf(0)));
+  }
+
+  /** Members of release 0.5.0 commit it, and all must decide alike. */
+  @Test
+  void aTakenNameIsNoConflictAtTheSecondLevel() {
+    assertCommitted(updateThatMissesATake(Release.SECOND_LEVEL));
+  }
+
+  private Outcome updateThatMissesATake(int level) {
+    assertCommitted(amend(new Change.RaiseLevel(level)));
     Function<Integer, Command> takeBy =
         store ->
             Writes.commit(
@@ -103,8 +117,22 @@ class LedgerStateTest {
     assertCommitted(update(version(), ReadSet.graphNamesOf(0)));
     long read = version();
     assertCommitted(execute(takeBy.apply(0)));
-    assertRefused(Reason.READ_CHANGED, update(read, ReadSet.graphNamesOf(0)));
-    assertCommitted(update(version(), ReadSet.graphNamesOf(0)));
+    return update(read, ReadSet.graphNamesOf(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Release.SECOND_LEVEL, Release.THIRD_LEVEL})
+  void theEndOfAStandbysKeysIsNotedFromTheThirdLevel(int level) {
+    assertCommitted(amend(new Change.RaiseLevel(level)));
+    Standby first = new Standby(true, 1, 5, 5, 0);
+    Standby whole = new Standby(true, 1, 9, Standby.NOTHING, 0);
+    for (Standby.Step step : List.of(new Standby.Step(null, first), new Standby.Step(first, whole))) {
+      assertCommitted(
+          execute(
+              Writes.commit(
+                  CommitRecord.builder().step(step).build(Writes.id(version())), List.of())));
+    }
+    assertEquals(level == Release.THIRD_LEVEL ? version() : 0, Standby.keysEnded(state.catalog()));
   }
 
   @Test

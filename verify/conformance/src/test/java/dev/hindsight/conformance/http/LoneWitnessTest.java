@@ -247,22 +247,40 @@ class LoneWitnessTest {
       Client client = cluster.gateway();
       assertEquals(List.of("1"), client.rows(ALL));
 
-      for (SavedWrites.Patch patch : undone) {
-        client
-            .send("POST", "/load?store=c", "application/rdf-patch", Files.readString(patch.file()))
-            .ok();
-      }
+      load(undone, client);
       assertEquals(writesInWaiver ? List.of("1", "2") : List.of("1"), client.rows(ALL));
     }
     assertOnDisk("a", writesInWaiver ? 2 : 0);
   }
 
-  /** The drop lies in the branch that was left behind, so it deletes nothing in this one. */
-  @Test
-  void aDropThatOnlyAWaivedStoreKeptTakesNoLaterWriteAway() throws Exception {
+  /** The store is not served again until an operator has chosen between the drop and the write. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDropThatOnlyAWaivedStoreKeptFencesItAndTakesNoLaterWriteAway(boolean discards)
+      throws Exception {
     try (SmallCluster cluster = afterADropThatOnlyAWaivedStoreKept(true)) {
-      assertEquals(List.of(), endWaiver(cluster));
-      assertEquals(List.of("0", "2"), cluster.gateway().rows(ALL));
+      SmallCluster.await(() -> endWaiver(cluster).equals(List.of("c")));
+      assertRefused("cluster salvage c", cluster.partlyReadyGateway().query(ALL));
+      Salvage salvage = salvageOf(cluster, "c");
+      assertTrue(salvage.export().mayDiscard());
+      if (discards) {
+        salvage.discard();
+        assertEquals(List.of("0", "2"), cluster.gateway().rows(ALL));
+      } else {
+        List<SavedWrites.Patch> undone = salvage.save(true).patches();
+        salvage.load();
+        assertEquals(List.of(), cluster.gateway().rows(ALL));
+        load(undone, cluster.gateway());
+        assertEquals(List.of("2"), cluster.gateway().rows(ALL));
+      }
+    }
+  }
+
+  private static void load(List<SavedWrites.Patch> patches, Client client) throws IOException {
+    for (SavedWrites.Patch patch : patches) {
+      client
+          .send("POST", "/load?store=c", "application/rdf-patch", Files.readString(patch.file()))
+          .ok();
     }
   }
 
