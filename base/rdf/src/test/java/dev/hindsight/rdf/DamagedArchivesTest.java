@@ -1,5 +1,6 @@
 package dev.hindsight.rdf;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every cut or damaged archive is refused, or loads whole. */
 class DamagedArchivesTest {
@@ -254,10 +254,13 @@ class DamagedArchivesTest {
     }
   }
 
+  /** Its bytes are those of one member that a tape has padded, so it cannot be refused. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void norAreTheyIfTheyEndWithABlock() throws IOException {
-    byte[] file = Arrays.copyOf(packed("gz", triples("a", 5)), 512);
-    assertThrows(HindsightException.class, () -> Reading.of(file, FILE));
+  void aFileThatIsZeroedFromAMemberToABlocksEndLoadsAsItsSoundTwin() throws IOException {
+    byte[] member = packed("gz", triples("a", 5));
+    byte[] zeroed = Arrays.copyOf(ArrayUtils.addAll(member, packed("gz", triples("b", 5))), 512);
+    Arrays.fill(zeroed, member.length, zeroed.length, (byte) 0);
+    assertArrayEquals(Arrays.copyOf(member, 512), zeroed);
+    assertEquals(Reading.of(member, FILE).quads(), Reading.of(zeroed, FILE).quads());
   }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.simulation;
 
+import dev.hindsight.ledger.log.Position;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,17 +11,17 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts without some of a store's keepers, and what their return does. */
 class ExcusedNodeScenesTest extends Scene {
   /** Only a and b have an acknowledged write. Then b dies, and the ledger is lost. */
-  private void writeWithoutC(String gateway) {
+  private Position writeWithoutC(String gateway) {
     starve("c");
-    write(gateway, "A");
+    Position written = placeOf(write(gateway, "A"));
     kill("ab");
     loseLedger();
     starve("");
+    return written;
   }
 
   private void startWithout(String nodes) {
@@ -42,20 +43,22 @@ class ExcusedNodeScenesTest extends Scene {
     assertEquals(0, catalog().history().name());
   }
 
-  private void startBesideAnOldDisk(String gateway) {
+  private Position startBesideAnOldDisk(String gateway) {
     begin("abc");
     SimulatedNode.Disk old = cluster.copyOf("a");
-    writeWithoutC(gateway);
+    Position written = writeWithoutC(gateway);
     cluster.putBack("a", old);
     startWithout("b");
+    return written;
   }
 
+  /** Nothing tells a keeper on an old disk from one that had not been sent the write. */
   @Test
-  @ExpectedToFail("Nothing tells a keeper on an old disk from one that had not been sent the write")
-  void norIsOneWhoseDiskWasPutBack() {
-    startBesideAnOldDisk(GATEWAY);
+  void aWriteThatAnOldDiskHidFromAForcedStartIsSalvaged() {
+    Position written = startBesideAnOldDisk(GATEWAY);
+    start("b");
 
-    assertFalse(answers(GATEWAY, 0, "a"));
+    assertSalvageFinds(written, "A");
   }
 
   @ParameterizedTest

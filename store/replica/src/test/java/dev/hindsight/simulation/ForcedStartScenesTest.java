@@ -1,5 +1,8 @@
 package dev.hindsight.simulation;
 
+import dev.hindsight.simulation.Branch.Written;
+import java.util.Comparator;
+import dev.hindsight.ledger.log.Position;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts below the quorum, and the meeting of their branches. */
 class ForcedStartScenesTest extends Scene {
@@ -484,17 +486,22 @@ class ForcedStartScenesTest extends Scene {
     assertWaitsFor("an operator");
   }
 
+  /** Until they meet, no node that runs knows that a forced start has been made. */
   @Test
-  @ExpectedToFail("No node that runs knows that a forced start has been made")
-  void untilThenItDoesNotAnswerWithoutTheOthersWrites() {
+  void theWriteOfAForgottenForcedStartIsSalvaged() {
     long forced = fork();
+    Position written =
+        cluster.chronicle.branches.get(forced).writes.values().stream()
+            .map(Written::position)
+            .max(Comparator.comparingLong(Position::index))
+            .orElseThrow();
+    start("a");
+    await(() -> !serves());
+    assertEquals("", choose(0, "A"));
+    assertServes();
 
-    assertEquals(
-        forced,
-        cluster
-            .await(cluster.clients.snapshot(GATEWAY))
-            .map(seen -> seen.history().name())
-            .orElse(forced));
+    assertEquals(forced, written.era());
+    assertSalvageFinds(written, "A");
   }
 
   @Test

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.AfterEach;
 
 /**
  * A scene that puts back more disks than the promises allow, so that a history forks with no forced
- * start. Once all faults end, store A must stay fenced, and every other step must have been right.
+ * start. Once all faults end, store A must stay fenced until a salvage, and every other step must have been right.
  */
 abstract class ForkedScene extends Scene {
   /** How the checker reports that fork, and the fence that it calls for. */
@@ -24,7 +24,7 @@ abstract class ForkedScene extends Scene {
     }
     cluster.mend();
     assertServes();
-    assertFenced("A");
+    assertFenced(cluster.clients.salvaged.isEmpty() ? "A" : "");
     assertEquals(
         List.of(),
         cluster.chronicle.broken.stream()

@@ -35,4 +35,25 @@ class LateHeirScenesTest extends ForkedScene {
     assertTrue(
         cluster.chronicle.inspect("p").stream().anyMatch(log -> log.lineage().contains(written)));
   }
+
+  /** Every node that runs is just as it was before the move, in which p had another shard. */
+  @Test
+  void aWriteThatOnlyAnHeirHasIsSalvaged() {
+    begin("a,p");
+    Map<String, SimulatedRaft.Disk> ledger = cluster.copyOfLedger();
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    amend(new AddFollower(0, "p"));
+    simulator.run(3_000);
+    write("A");
+    amend(new AddVoter(0, "p"), new DropNode(0, "a"));
+    awaitStanding("a", Standing.RETIRED);
+    Position written = placeOf(write("A"));
+    kill("p");
+    cluster.putBack("a", old);
+    putBack(ledger);
+    assertServes();
+    start("p");
+
+    assertSalvageFinds(written, "A");
+  }
 }

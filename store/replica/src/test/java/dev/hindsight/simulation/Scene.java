@@ -1,5 +1,7 @@
 package dev.hindsight.simulation;
 
+import dev.hindsight.ledger.log.Position;
+import java.util.Optional;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -336,6 +338,24 @@ abstract class Scene {
     simulator.run(3_000);
     assertEquals(
         Plan.letters(stores), cluster.operator.fenced().stream().map(Store::name).toList());
+  }
+
+  /** Where the newest branch has a write. */
+  Position placeOf(Request write) {
+    return cluster.chronicle.newest().writes.get(write.name()).position();
+  }
+
+  /**
+   * Checks that a store is fenced for a write that the running history lacks, and that a salvage
+   * finds the log with that write and ends the fence.
+   */
+  void assertSalvageFinds(Position write, String store) {
+    assertFenced(store);
+    assertFalse(answered(send(OPERATOR, store)).isAcknowledged());
+    assertEquals(Optional.of(true), cluster.await(cluster.operator.salvage(store(store), true)));
+    assertTrue(cluster.clients.salvaged.get(store).stream().anyMatch(log -> log.contains(write)));
+    assertFenced("");
+    write(OPERATOR, store);
   }
 
   void awaitStanding(String node, Standing standing) {

@@ -20,7 +20,6 @@ import org.apache.jena.riot.system.ErrorHandlerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PatchesTest extends OnSmallCluster {
   private static final String TYPE = "application/rdf-patch";
@@ -291,11 +290,14 @@ class PatchesTest extends OnSmallCluster {
     assertEquals(List.of("s,p,3,store:a"), client.quads());
   }
 
+  /** With no {@code TX}, such a cut leaves a sound, shorter patch. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aPatchThatIsCutAtALinesEndIsRefused() {
-    String whole = "D <urn:s> <urn:p> \"0\" .\nA <urn:s> <urn:p> \"1\" .\n";
-    assertEquals("400 BAD_DATA", sendFiles(whole.substring(0, whole.indexOf('A'))).problem());
+  void aTransactionThatIsCutAtAnyLinesEndIsRefused() {
+    String whole = "TX .\nA <urn:s> <urn:p> \"0\" .\nA <urn:s> <urn:p> \"1\" .\nTC .\n";
+    for (int end = whole.indexOf('\n'); end < whole.length() - 1; end = whole.indexOf('\n', end + 1)) {
+      assertEquals("400 BAD_DATA", sendFiles(whole.substring(0, end + 1)).problem());
+      assertEquals(List.of(), client.quads());
+    }
   }
 
   @Test
