@@ -5,15 +5,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ## Open
 
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
-- [A ledger and keepers that are put back to before a drain start without later writes](cluster-put-back-to-before-a-drain.md)
-- [Damage that leaves a valid file is not noticed](damage-that-leaves-a-valid-file.md)
 - [The date in a zip's folder decides how its patches' dates are read](dated-folder-decides-its-patches-order.md)
 - [`salvage --discard` is refused after a late keeper](discard-refused-after-late-keeper.md)
 - [An undelete that was edited keeps the quads of a load that is undone afterwards](edited-undelete-keeps-an-undone-load.md)
 - [A keyed repeat applies twice once its key has been forgotten](expired-key-applies-twice.md)
 - [Fault runs that miss their limits on full cores](fault-seeds-not-yet-traced.md)
 - [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
-- [A forced start trusts a keeper on an old copy of its disk](forced-start-trusts-an-old-disk.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
 - [Changes or rollback states of over a tenth of a filling disk end before their time](large-history-gives-way-to-writes.md)
@@ -22,16 +19,22 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
 - [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
 - [A primary of release 0.4.0 that returns after a promotion answers from old data](returning-old-release-answers.md)
-- [A majority of members that is started anew leaves the old majority answering](second-ledger-leaves-the-first-answering.md)
 - [A join on computed text with no ASCII letter or digit fails at an endpoint's cap](service-computed-key-without-ascii-fails-at-a-cap.md)
 - [Some patches' names are taken for what they are not](some-patch-names-mislead.md)
 - [A cold or starved cluster refused some requests late](starved-cluster-refuses-late.md)
 - [A blank node that was stored under the escaped label of another cannot be named](stored-hex-label-names-another-node.md)
 - [Searches are slow or refused for two minutes after a restart](text-indexes-are-not-saved.md)
-- [Two histories each answer without the other's writes until they meet](two-histories-answer-until-they-meet.md)
 - [Work that nobody could foresee is refused late](unforeseen-work-is-refused-late.md)
-- [A waived store does not bring back what it alone kept of other stores](waived-store-alone-kept-anothers-change.md)
 - [A load of over 100,000 new graphs holds up queries for a moment](wide-load-holds-up-queries.md)
+
+## Outside the promises
+
+- [A ledger and keepers that are put back to before a drain start without later writes](cluster-put-back-to-before-a-drain.md)
+- [Damage that leaves a valid file is not noticed](damage-that-leaves-a-valid-file.md)
+- [A forced start trusts a keeper on an old copy of its disk](forced-start-trusts-an-old-disk.md)
+- [A majority of members that is started anew leaves the old majority answering](second-ledger-leaves-the-first-answering.md)
+- [Two histories each answer without the other's writes until they meet](two-histories-answer-until-they-meet.md)
+- [A waived store does not bring back what it alone kept of other stores](waived-store-alone-kept-anothers-change.md)
 
 ## Not reproduced
 
@@ -206,6 +209,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Queries that wait for a view's fill time out](fill-waiters-time-out.md)
 - [Queries that waited for a view's fill became too old to refuse](fill-waiters-too-old-to-refuse.md)
 - [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
+- [Fixes that were written for 0.5.0 would have broken the upgrade from it](fixes-lacked-their-level.md)
 - [A folder applied v1.2.1 before v1.2, and dated patches went by their day](folder-applies-a-follow-up-patch-first.md)
 - [A folder's load gave one cause for all failed stores](folder-load-hides-unknown-outcome.md)
 - [A folder's zip files were skipped](folder-load-skips-zip-files.md)
@@ -541,6 +545,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A salvage exported the wrong branch if both ended at one version](salvage-exports-the-wrong-branch.md)
 - [After a salvage, a keyed update that had matched nothing ran again](salvage-forgets-keys-of-idle-updates.md)
 - [A salvage kept one side, and did not say which quads the other had](salvage-keeps-one-side.md)
+- [A salvage did not wait for the log of a node that is a keeper only in the lost branch](salvage-misses-an-heirs-log.md)
 - [A salvage failed on a file that its replica had just replaced](salvage-reads-files-that-have-gone.md)
 - [A salvage took a replica of another branch for one that was only ahead, and lost writes](salvage-takes-a-diverged-replica-for-ahead.md)
 - [A salvage undid claims and writes that were acknowledged beside it](salvage-undoes-what-came-meanwhile.md)

@@ -78,7 +78,7 @@ Two more testers found these looser than their earlier forms.
 | `ConsoleUpdatesTest.textsThatWereKept…` | It had moved to a gateway that needs no token | It runs on both kinds |
 | `LedgerFaultsTest`'s successors | No reader that had seen more was tried on real members, and two rows about rebuilds had gone | `ColdStartsTest.readersThatHaveSeenMoreRefuseALedgerUntilItIsForced`, and those rows with a forced start |
 | `LedgerFaultsTest.damageToAnyFileIsRepaired` | The member's version was checked only after a wait for `damaged/` to go | It is checked at readiness. The deletion is still awaited: it is a chore that begins once the member serves |
-| `LoneWitnessTest` | Two assertions had been turned around | Both are back, and expected to fail: [what a waived store alone kept](waived-store-alone-kept-anothers-change.md) |
+| `LoneWitnessTest` | Two assertions had been turned around | Both came back as expected failures. The drop is now fixed, and the other is outside the promises: [what a waived store alone kept](waived-store-alone-kept-anothers-change.md) |
 
 An override of a working ledger still does nothing, since `ledger-rebuild` implies one and must succeed when it has nothing to do. `ReplicasTest` needed no change: `OverloadedStoreTest` asserts that congestion ends, and `BriefWorkTest.pausesDoNotKeepASurgesSheddingGoing` that it ends under a steady load too.
 

@@ -14,4 +14,4 @@ Status: fixed
   3. A salvage waits up to 20 s for such a keeper.
 - **Tests.** `LateKeeperScenesTest` for the first, and `LateKeeperTest` for the second. The third is a race, which that test met but does not force. On real processes only the first was seen again before the fix.
 - **Cost.** The return still causes one cold start. A salvage asks each keeper once more.
-- **What came of it later.** The rule is [behind level 2](late-keeper-rule-had-no-level.md). A [late replica that keeps no log](late-replica-holds-up-a-cold-start.md), [branches that end at one version](salvage-exports-the-wrong-branch.md) and [`--discard`](discard-refused-after-late-keeper.md) have their own fixes. An exact tie between two sides still waits for an operator.
+- **What came of it later.** The rule is [behind level 3](late-keeper-rule-had-no-level.md). A [late replica that keeps no log](late-replica-holds-up-a-cold-start.md), [branches that end at one version](salvage-exports-the-wrong-branch.md) and [`--discard`](discard-refused-after-late-keeper.md) have their own fixes. An exact tie between two sides still waits for an operator.

@@ -1,6 +1,6 @@
 # A majority of members that is started anew leaves the old majority answering
 
-Status: open
+Status: outside the promises, which [name it](../../docs/promises.md#what-no-node-can-tell)
 
 - **Found by** the design's own review.
 - **How it showed.** Most members were cut off, with a gateway. New processes under their names made a cold start. On real processes of 0.4.0, the old gateway then answered 71 of 71 queries without an acknowledged write.
@@ -9,4 +9,4 @@ Status: open
 - **What is left.** The second ledger is *forced* to start without most stores, or most gateways, which the first still reaches. Or most members are cloned with their latest logs, and most gateways are duplicated along with them.
 - **Why no node can tell.** Take a run in which the far side is only down. The old side sees the same in both. It has most members, and most stores or gateways, and must serve. The new side, in turn, sees the same as in a run in which the old side has burnt down, and an operator orders it to go on. Refusing that order would leave no way to recover.
 - **The promises.** Crashes, pauses, restarts and partitions do not lead here. It takes a second copy of a running majority.
-- **Tests.** `ReplacedMemberScenesTest.norDoesAWholeLedgerThatWasStartedAnewElsewhere` and the next, and `aSecondLedgerWaitsWhileTheFirstMayHaveMostGateways`. `norOneThatWasForcedToStartOnTheOtherStores` is expected to fail.
+- **Tests.** `ReplacedMemberScenesTest.norDoesAWholeLedgerThatWasStartedAnewElsewhere` and the next, and `aSecondLedgerWaitsWhileTheFirstMayHaveMostGateways`. `theWritesOfTwoLedgersSurviveAForcedStartBesideTheFirst` tests what is left.

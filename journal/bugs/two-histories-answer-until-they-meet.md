@@ -1,6 +1,6 @@
 # Two histories each answer without the other's writes until they meet
 
-Status: open
+Status: outside the promises, which [name it](../../docs/promises.md#what-no-node-can-tell)
 
 - **Found by** the design's own model.
 - **How it shows.** A start is forced on one store of three, which takes writes. Then that store is down, the ledger loses its disks, and the two others return. They are a quorum, so the old history starts again, with its tokens, and serving copies answer without the later writes.
@@ -10,4 +10,4 @@ Status: open
 - **Why no node can tell.** Take a second run with no forced start, in which the first store is merely down. Every running node has the same bytes in both. The second has lost only a minority of the stores, and must start.
 - **The promises.** They are made for crashes, pauses, restarts and partitions. This takes a forced start, and then old disks under the ledger and the gateways. No acknowledged write is lost: the ledger stops when the histories meet, and [a salvage keeps both sides](salvage-keeps-one-side.md).
 - **What would close it.** A ledger could wait for every store at each cold start, since it cannot tell that its disks were put back. One dead store would then need a forced start after any power cut. Other fault tests forbid that.
-- **Tests.** `HighWaterScenesTest`, and `ForcedStartScenesTest.untilThenItDoesNotAnswerWithoutTheOthersWrites`, expected to fail.
+- **Tests.** `HighWaterScenesTest`, `ForcedStartScenesTest.theWriteOfAForgottenForcedStartIsSalvaged` and `OldDisksTest`.

@@ -1,8 +1,6 @@
 # A waived store does not bring back what it alone kept of other stores
 
-Status: open
-
-The drop is fixed, unless the store was written to since. For the write no fix is possible.
+Status: the drop is fixed, and the write is outside the promises, which [name it](../../docs/promises.md#what-no-node-can-tell)
 
 - **Found by** a tester who compared `LoneWitnessTest` with its form in 0.3.0.
 - **How it shows.** The ledger loses its disks, and a forced start waives the only stores that had kept its last entries. Then they return.
@@ -12,9 +10,9 @@ The drop is fixed, unless the store was written to since. For the write no fix i
 
 ## The drop
 
-- **Fix.** From level 2, a keeper that sets its log aside also fences each store which that log has dropped and the new one serves (`LostDrops`). A salvage then empties the store, or keeps it with `--discard`. A store that the running history has changed since is left alone, as in 0.3.0, and so is one that is itself waived or fenced at that moment.
-- **Cost.** The keeper replays its old log once, and only if that has a lost entry for a store that has been idle since.
-- **Test.** `LoneWitnessTest.withNoLaterWriteThatDropComesBackWithTheWaivedStore`
+- **Fix.** From level 3, a keeper that sets its log aside also fences each store which that log has dropped more often than the new one, and which the new one still has (`LostDrops`). A salvage then empties the store, or keeps it with `--discard`. Writes since the forced start are saved as a patch. A first fix spared a store that had been written to, or was itself waived or fenced, and so left the drop undone for good.
+- **Cost.** The keeper replays both logs once, and only if the old one has a lost entry that names a store.
+- **Test.** `LostDropScenesTest`, and with real files `LoneWitnessTest`
 
 ## Why the rest cannot be fixed
 
@@ -22,4 +20,4 @@ Take two runs. In one, the change reaches only the ledger and store A. In the ot
 
 Nor can A's return mend the write. Say that it was `INSERT DATA { X }`, that a query saw X, and that during the waiver `INSERT { Y } WHERE { FILTER NOT EXISTS { X } }` was acknowledged, and a query saw Y without X. No order of the two writes gives both answers, so there is no state to go back to. Applying the old write late could also undo an acknowledged one, if it deletes. It was never acknowledged, so leaving it out keeps the brief's promises. It stays in A's `aside/`.
 
-- **Test,** expected to fail: `LoneWitnessTest.sinceAQuerySawThatWriteItComesBackWithTheWaivedStore`
+- **Test.** `LoneWitnessTest.aWriteThatOnlyAnotherStoreKeptIsSetAsideIfThatIsWaived`

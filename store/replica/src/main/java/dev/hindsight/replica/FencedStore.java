@@ -167,14 +167,14 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
   }
 
   /**
-   * Whether a keeper has a lost log that it had not set aside when it was listed. Its replica may
-   * have fenced the store first. It blocks.
+   * Whether a node has a lost log that it had not set aside when it was listed. Its replica may
+   * have fenced the store first. It may be a keeper only in the lost branch. It blocks.
    */
   boolean missesALostLog(Network network) {
     return Fiber.await(
             LogOwner.askAll(
                 network,
-                keepersIn(present).stream().filter(remains::containsKey).map(LogOwner::keeper),
+                remains.keySet().stream().map(LogOwner::keeper),
                 Survey.LOOK.encode(),
                 LISTING_MILLIS,
                 Report::decode))
@@ -280,7 +280,10 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
         && folder.lastCommit() == present.lastCommit(folder.shard());
   }
 
-  /** The same by the word of its node's keeper, if that keeps the store. */
+  /**
+   * Whether a folder has followed another branch, by the word of its node's keeper, if that keeps
+   * the store.
+   */
   private boolean keptAnotherBranch(FoundReplica folder, Branch branch) {
     String node = folder.files().node();
     List<Fence> fences = openFences(requireNonNull(remains.get(node))).toList();
@@ -301,7 +304,7 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
     return foldersOfThisHistory().filter(FoundReplica::setAside).toList();
   }
 
-  /** The same, whether set aside or not. */
+  /** The folders with commits of the present history, whether set aside or not. */
   Stream<FoundReplica> foldersOfThisHistory() {
     return replicas().stream()
         .filter(replica -> replica.lastCommit() > 0)

@@ -242,11 +242,14 @@ final class KeptCluster implements AutoCloseable {
 
   /** Forces a start, as soon as the ledger takes the order. */
   void force(List<String> waived, List<String> without) {
+    force(new StartOrder(waived, without, StartOrder.ANY_HISTORY, List.of()));
+  }
+
+  void force(StartOrder order) {
     await(
         () -> {
           try {
-            return new LedgerAdmin(client, MEMBERS)
-                .force(new StartOrder(waived, without, StartOrder.ANY_HISTORY, List.of()));
+            return new LedgerAdmin(client, MEMBERS).force(order);
           } catch (HindsightException early) {
             assertEquals(503, early.code().httpStatus(), early.getMessage());
             return false;

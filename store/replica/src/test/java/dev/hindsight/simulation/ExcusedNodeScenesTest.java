@@ -1,11 +1,11 @@
 package dev.hindsight.simulation;
 
-import dev.hindsight.ledger.log.Position;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.ledger.log.Position;
 import dev.hindsight.replica.SimulatedNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

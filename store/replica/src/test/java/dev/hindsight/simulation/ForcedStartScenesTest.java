@@ -1,8 +1,5 @@
 package dev.hindsight.simulation;
 
-import dev.hindsight.simulation.Branch.Written;
-import java.util.Comparator;
-import dev.hindsight.ledger.log.Position;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,11 +16,14 @@ import dev.hindsight.ledger.keeper.KeptOutlines;
 import dev.hindsight.ledger.keeper.Report;
 import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.start.ColdStart;
 import dev.hindsight.replica.SimulatedNode;
+import dev.hindsight.simulation.Branch.Written;
 import dev.hindsight.writer.Write;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -7,7 +7,8 @@ import org.junit.jupiter.api.AfterEach;
 
 /**
  * A scene that puts back more disks than the promises allow, so that a history forks with no forced
- * start. Once all faults end, store A must stay fenced until a salvage, and every other step must have been right.
+ * start. Once all faults end, store A must stay fenced until a salvage, and every other step must
+ * have been right.
  */
 abstract class ForkedScene extends Scene {
   /** How the checker reports that fork, and the fence that it calls for. */

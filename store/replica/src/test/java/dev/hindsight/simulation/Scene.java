@@ -1,7 +1,5 @@
 package dev.hindsight.simulation;
 
-import dev.hindsight.ledger.log.Position;
-import java.util.Optional;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,6 +8,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.StartOrder;
@@ -18,6 +17,7 @@ import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

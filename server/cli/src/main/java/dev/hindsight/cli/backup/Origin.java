@@ -1,10 +1,10 @@
 package dev.hindsight.cli.backup;
 
-import dev.hindsight.core.Release;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
@@ -55,7 +55,8 @@ record Origin(String url, List<String> gateways, List<String> graphBases, List<S
       String url = in.string();
       List<String> graphBases = in.list(Decoder::string);
       List<String> noCopy = in.list(Decoder::string);
-      return new Origin(url, in.hasMore() ? in.list(Decoder::string) : List.of(), graphBases, noCopy);
+      return new Origin(
+          url, in.hasMore() ? in.list(Decoder::string) : List.of(), graphBases, noCopy);
     } catch (IOException failure) {
       throw new Damaged(
           Usage.describe(failure)

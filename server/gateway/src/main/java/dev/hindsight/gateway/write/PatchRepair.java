@@ -1,9 +1,9 @@
 package dev.hindsight.gateway.write;
 
-import dev.hindsight.core.Release;
 import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.catalog.StoreOperation.Repair;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.ledger.KeyTable;

@@ -1,12 +1,12 @@
 package dev.hindsight.gateway.write;
 
-import dev.hindsight.core.Release;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.HandoverLease;

@@ -24,7 +24,8 @@ final class LostDrops {
   static List<Store> in(LogFolder old, LogFolder next) throws IOException {
     Outline own = requireNonNull(old.outline());
     Outline other = requireNonNull(next.outline());
-    if (IntStream.range(0, Store.MAX_STORES).allMatch(id -> own.lostIn(other, id, false).isEmpty())) {
+    if (IntStream.range(0, Store.MAX_STORES)
+        .allMatch(id -> own.lostIn(other, id, false).isEmpty())) {
       return List.of();
     }
     Catalog present = lastCatalogOf(next);

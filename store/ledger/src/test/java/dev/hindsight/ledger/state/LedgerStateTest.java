@@ -1,8 +1,5 @@
 package dev.hindsight.ledger.state;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.hindsight.core.Release;
 import static dev.hindsight.ledger.Writes.LAYOUT;
 import static dev.hindsight.ledger.Writes.insert;
 import static dev.hindsight.ledger.Writes.iri;
@@ -23,6 +20,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Command.Holder;
@@ -41,6 +39,8 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerStateTest {
   private final LedgerState state = new LedgerState(LAYOUT);
@@ -126,7 +126,8 @@ class LedgerStateTest {
     assertCommitted(amend(new Change.RaiseLevel(level)));
     Standby first = new Standby(true, 1, 5, 5, 0);
     Standby whole = new Standby(true, 1, 9, Standby.NOTHING, 0);
-    for (Standby.Step step : List.of(new Standby.Step(null, first), new Standby.Step(first, whole))) {
+    for (Standby.Step step :
+        List.of(new Standby.Step(null, first), new Standby.Step(first, whole))) {
       assertCommitted(
           execute(
               Writes.commit(

@@ -294,7 +294,9 @@ class PatchesTest extends OnSmallCluster {
   @Test
   void aTransactionThatIsCutAtAnyLinesEndIsRefused() {
     String whole = "TX .\nA <urn:s> <urn:p> \"0\" .\nA <urn:s> <urn:p> \"1\" .\nTC .\n";
-    for (int end = whole.indexOf('\n'); end < whole.length() - 1; end = whole.indexOf('\n', end + 1)) {
+    for (int end = whole.indexOf('\n');
+        end < whole.length() - 1;
+        end = whole.indexOf('\n', end + 1)) {
       assertEquals("400 BAD_DATA", sendFiles(whole.substring(0, end + 1)).problem());
       assertEquals(List.of(), client.quads());
     }
