@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * One way to write a date that is not in order as written. Applied to a name from {@link
  * NameWords}, it puts the largest units first.
  *
- * @param pattern has the groups y, m, d and t, for what else moves behind the date. All but m may
- *     be empty.
+ * @param pattern has the groups y, m, d and t, for what else moves behind the date. Of those, d and t
+ *     may be empty.
  */
 record DateForm(Pattern pattern) implements UnaryOperator<String> {
   private static final String SIGN = "[-._, " + NAMED + "]";
@@ -83,9 +83,10 @@ record DateForm(Pattern pattern) implements UnaryOperator<String> {
                   .formatted(NAMED, GAP, LATER_TIME))
           .toList();
 
-  static final DateForm NO_YEAR = of(IN_ORDER, DAY_AND_NAME + "(?<y>)");
-
   private static final Pattern NUMBER = Pattern.compile("\\d+");
+  private static final Pattern VERSION =
+      Pattern.compile(
+          "(?i)(?<=(?<!\\p{Alpha})(?:v|ver|version|r|rel|release)[-._ ]?)(?:[1-9]\\d?[-._]){2}");
   private static final Pattern YEAR_FIRST =
       Pattern.compile(
           "(?<y>%s)%s*(?<m>%s)%2$s*(?<d>%s|(?<=\\d{6})(?!\\d))".formatted(YEAR, GAP, MONTH, DAY));
@@ -130,6 +131,11 @@ record DateForm(Pattern pattern) implements UnaryOperator<String> {
 
     boolean isNamed() {
       return name.startsWith(NAMED, match.end("m"));
+    }
+
+    /** As in {@code v13.1.2025}. */
+    boolean mayBeAVersion() {
+      return at(VERSION, match.start()).findAny().isPresent();
     }
 
     boolean hasGaps() {
@@ -177,13 +183,7 @@ record DateForm(Pattern pattern) implements UnaryOperator<String> {
   public String apply(String name) {
     return pattern
         .matcher(name)
-        .replaceAll(
-            match ->
-                match.group("m") == null
-                    ? "$0"
-                    : match.group("y").isEmpty()
-                        ? "${m}" + NAMED + "${d}-"
-                        : "${y}-${m}-${d}-${t}");
+        .replaceAll(match -> match.group("m") == null ? "$0" : "${y}-${m}-${d}-${t}");
   }
 
   private List<Date> datesIn(String name) {
@@ -200,17 +200,21 @@ record DateForm(Pattern pattern) implements UnaryOperator<String> {
    */
   List<Date> lastDates(List<String> names) {
     List<List<Date>> dates = names.stream().map(this::datesIn).toList();
-    int shared =
-        dates.stream().allMatch(each -> !each.isEmpty())
-                && dates.stream().map(each -> each.getFirst().text()).distinct().count() == 1
-            ? 1
-            : 0;
+    int shared = shared(dates);
     return dates.stream().filter(each -> each.size() > shared).map(List::getLast).toList();
   }
 
+  /** One if all names begin with the same date, and otherwise none. */
+  private static int shared(List<List<Date>> dates) {
+    return dates.stream().allMatch(each -> !each.isEmpty())
+            && dates.stream().map(each -> each.getFirst().text()).distinct().count() == 1
+        ? 1
+        : 0;
+  }
+
   /**
-   * How many dates the names have in this form. None if all have the same, which tells nothing, or
-   * if some have digits of the same layout that are no date.
+   * How many dates the names have in this form, without one that they share, which tells nothing.
+   * None if some have digits of the same layout that are no date.
    */
   long fit(List<String> names) {
     List<List<Date>> dates = names.stream().map(this::datesIn).toList();
@@ -230,6 +234,7 @@ record DateForm(Pattern pattern) implements UnaryOperator<String> {
                 .distinct()
                 .count()
             > 1;
-    return byChance ? 0 : dates.stream().mapToLong(List::size).sum();
+    int shared = shared(dates);
+    return byChance ? 0 : dates.stream().mapToLong(each -> each.size() - shared).sum();
   }
 }

@@ -37,7 +37,7 @@ final class LineParser {
   private final boolean patch;
   private final boolean restoring;
 
-  /** Whether labels are those that answers give, as in a patch or a parameter. */
+  /** Whether labels are those that answers give, as in a patch, a parameter or a restore. */
   private final boolean namesStoredNodes;
 
   private final String freshPrefix;
@@ -55,7 +55,7 @@ final class LineParser {
     quads = document.syntax().namesGraphs();
     patch = document.syntax() == Syntax.PATCH;
     restoring = document.keepsLabels();
-    namesStoredNodes = blankPrefix.isEmpty() && !restoring;
+    namesStoredNodes = blankPrefix.isEmpty();
     freshPrefix = blankPrefix;
     this.blankPrefix = Term.blank(blankPrefix).bytes();
     this.sink = sink;
@@ -239,7 +239,7 @@ final class LineParser {
     prefixed(into, blankPrefix, start, end);
     if (namesStoredNodes && input[start] == 'h') {
       into.set(Term.blank(StrictLabels.undo(into.text())));
-    } else if (!namesStoredNodes && !restoring && hasColon(start, end)) {
+    } else if (!namesStoredNodes && hasColon(start, end)) {
       // Some readers of N-Triples refuse a colon, and a new node may have any label.
       within(
           into.set(

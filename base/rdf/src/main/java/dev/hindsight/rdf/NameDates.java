@@ -1,7 +1,5 @@
 package dev.hindsight.rdf;
 
-import static dev.hindsight.rdf.NameWords.NAMED;
-
 import dev.hindsight.rdf.DateForm.Date;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,7 +11,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -33,7 +30,6 @@ final class NameDates {
   }
 
   private static final List<UnaryOperator<String>> AS_WRITTEN = List.of(name -> name);
-  private static final Pattern WINTER = Pattern.compile("(?:0[1-3]|1[0-2])" + NAMED);
 
   private final List<String> names;
 
@@ -45,31 +41,20 @@ final class NameDates {
   static List<UnaryOperator<String>> readings(List<String> names) {
     NameDates series = new NameDates(names);
     return series
-        .read(DateForm.FULL, NameDates::ofFullDates, AS_WRITTEN)
-        .or(() -> series.read(List.of(DateForm.PERIOD), NameDates::ofPeriods, AS_WRITTEN))
+        .read(DateForm.FULL, NameDates::ofFullDates)
+        .or(() -> series.read(List.of(DateForm.PERIOD), NameDates::ofPeriods))
         .orElseGet(series::withoutLongYears);
   }
 
+  /** A year of two digits proves no date, so the names as written remain a reading. */
   private List<UnaryOperator<String>> withoutLongYears() {
-    List<UnaryOperator<String>> yearless =
-        new ArrayList<>(
-            read(List.of(DateForm.NO_YEAR), this::ofDays, AS_WRITTEN).orElse(AS_WRITTEN));
-    if (names.stream().allMatch(NameDates::mayBeNearANewYear)) {
-      UnaryOperator<String> first = yearless.getFirst();
-      yearless.add(name -> first.apply(name).replaceAll("0[1-3]" + NAMED, "1$0"));
-    }
-    return read(DateForm.SHORT_YEAR, NameDates::ofShortYears, yearless).orElse(yearless);
-  }
-
-  private static boolean mayBeNearANewYear(String name) {
-    return WINTER.matcher(name).find() && !NameWords.YEAR.matcher(name).find();
+    return read(DateForm.SHORT_YEAR, NameDates::ofShortYears).orElse(AS_WRITTEN);
   }
 
   /** Empty if none of the forms fits. */
   private Optional<List<UnaryOperator<String>>> read(
       List<DateForm> forms,
-      Function<List<Date>, Verdict> judge,
-      List<UnaryOperator<String>> otherwise) {
+      Function<List<Date>, Verdict> judge) {
     List<Long> fits = forms.stream().map(form -> form.fit(names)).toList();
     long best = Collections.max(fits);
     if (best == 0) {
@@ -87,7 +72,7 @@ final class NameDates {
       areDates |= verdict == Verdict.DATES;
     }
     if (!areDates) {
-      readings.addAll(otherwise);
+      readings.addAll(AS_WRITTEN);
     }
     return Optional.of(readings);
   }
@@ -105,7 +90,8 @@ final class NameDates {
     }
     boolean unmistakable = dates.stream().anyMatch(Date::isUnmistakable);
     boolean recent = dates.stream().allMatch(date -> Math.abs(date.number("y") - 2025) <= 15);
-    return Verdict.of(unmistakable || recent, unmistakable || areClose(dates));
+    boolean mayBeVersions = dates.stream().allMatch(Date::mayBeAVersion);
+    return Verdict.of(unmistakable || recent, !mayBeVersions && (unmistakable || areClose(dates)));
   }
 
   /** A number before a year may be a counter. The reading that leaves no gaps is the one meant. */
@@ -113,8 +99,8 @@ final class NameDates {
     return dates.stream().allMatch(Date::isNamed)
         ? Verdict.DATES
         : Verdict.of(
-            haveNoGaps(sorted(dates, DateForm.PERIOD), "m"),
-            !haveNoGaps(sorted(dates, name -> name), "m"));
+            haveNoGaps(sorted(dates, DateForm.PERIOD)),
+            !haveNoGaps(sorted(dates, name -> name)));
   }
 
   /** The year may come first, but the years of a series differ less than its days. */
@@ -123,14 +109,7 @@ final class NameDates {
     boolean endInYears =
         years < spread(dates, date -> date.number("d"))
             && (dates.getFirst().hasGaps() || areClose(dates));
-    return Verdict.of(endInYears, endInYears && dates.getFirst().isNamed() && areClose(dates));
-  }
-
-  /** A number before a month's name may be a counter, whose gaps other names may fill. */
-  private Verdict ofDays(List<Date> dates) {
-    return Verdict.of(
-        areClose(dates),
-        names.size() - dates.size() <= 1 && !haveNoGaps(sorted(dates, name -> name), "d"));
+    return endInYears ? Verdict.EITHER : Verdict.NO_DATES;
   }
 
   /** No further apart than they would be without their years, or as written. */
@@ -139,13 +118,13 @@ final class NameDates {
         <= Math.min(spread(dates, Date::dayOfYear), spread(dates, Date::dayAsWritten));
   }
 
-  private static boolean haveNoGaps(List<Date> dates, String group) {
+  private static boolean haveNoGaps(List<Date> dates) {
     return eachStep(
         dates,
         (last, date) ->
             date.day() == last.day()
-                || step(last, date, group) == 1
-                || (date.number(group) == 1 && step(last, date, "y") == 1));
+                || step(last, date, "m") == 1
+                || (date.number("m") == 1 && step(last, date, "y") == 1));
   }
 
   private static int step(Date last, Date date, String group) {

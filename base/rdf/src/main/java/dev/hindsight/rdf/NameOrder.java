@@ -1,5 +1,6 @@
 package dev.hindsight.rdf;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
 /** The order that the names of some patches mean. */
 public final class NameOrder {
   public static final String UNCLEAR =
-      "the names of its patches can be ordered in two ways; pad numbers with zeros and write dates as 2026-01-31, or load the files one by one";
+      "the names of its patches can be ordered in two ways; to give the order, begin each name with a counter such as 001_, write dates as 2026-01-31, or load the files one by one";
 
   private static final Pattern NUMBER = Pattern.compile("0*(\\d+)");
 
@@ -50,12 +51,19 @@ public final class NameOrder {
     return orders(names).stream().allMatch(Optional::isEmpty);
   }
 
-  /** One for each way in which the names' dates can be read. */
+  /** One for each way in which the names can be read. It is empty if that way gives none. */
   private static List<Optional<Comparator<String>>> orders(List<String> names) {
-    UnaryOperator<String> words = NameWords.of(names);
-    return NameDates.readings(names.stream().map(words).toList()).stream()
-        .map(reading -> order(names, name -> reading.apply(words.apply(name))))
-        .toList();
+    List<Optional<Comparator<String>>> orders = new ArrayList<>();
+    for (UnaryOperator<String> words : List.of(NameWords.of(names), NameWords.ofAllMonths(names))) {
+      List<String> plain = names.stream().map(words).toList();
+      for (UnaryOperator<String> reading : NameDates.readings(plain)) {
+        orders.add(order(names, name -> reading.apply(words.apply(name))));
+        if (YearlessDates.mayReorder(plain.stream().map(reading).toList())) {
+          orders.add(Optional.empty());
+        }
+      }
+    }
+    return orders;
   }
 
   private static Optional<Comparator<String>> order(

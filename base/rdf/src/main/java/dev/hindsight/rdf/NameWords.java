@@ -21,6 +21,10 @@ public final class NameWords {
   private static final Pattern WORD = Pattern.compile("(\\d?)(\\p{Alpha}{2,})");
   private static final Pattern ORDINAL = Pattern.compile("(?i)\\d(st|nd|rd|th)");
 
+  /** As in {@code 31OctT0341}. */
+  private static final Pattern T_BEFORE_TIME =
+      Pattern.compile("(?i)(?<=\\d\\p{Punct}?\\p{Alpha}{3})t(?!\\p{Alpha})");
+
   /** A time after a whole date. In {@code 2026-01-05_pm}, the 5 is no hour. */
   private static final Pattern HALF_DAY =
       Pattern.compile(
@@ -35,25 +39,40 @@ public final class NameWords {
    */
   public static UnaryOperator<String> of(List<String> names) {
     boolean allHaveMonths = names.stream().allMatch(NameWords::hasMonth);
-    boolean areCodes =
-        !allHaveMonths
-            && names.stream().anyMatch(NameWords::hasMonth)
-            && names.stream().map(name -> name.replaceAll("\\p{XDigit}", "0")).distinct().count()
-                == 1;
+    boolean areCodes = areCodes(names);
     return name -> {
       String stem = Syntax.stemOf(name);
-      return allHaveMonths || (!areCodes && YEAR.matcher(stem).find())
-          ? HALF_DAY
-              .matcher(WORD.matcher(stem).replaceAll(NameWords::ofWord))
-              .replaceAll(NameWords::ofTime)
-          : stem;
+      return allHaveMonths || (!areCodes && YEAR.matcher(stem).find()) ? inNumbers(stem) : stem;
     };
   }
 
+  /** Like {@link #of}, but any words may be a date's if the names have several months among them. */
+  public static UnaryOperator<String> ofAllMonths(List<String> names) {
+    return names.stream().flatMap(NameWords::months).distinct().count() > 1 && !areCodes(names)
+        ? name -> inNumbers(Syntax.stemOf(name))
+        : of(names);
+  }
+
+  private static boolean areCodes(List<String> names) {
+    return !names.stream().allMatch(NameWords::hasMonth)
+        && names.stream().anyMatch(NameWords::hasMonth)
+        && names.stream().map(name -> name.replaceAll("\\p{XDigit}", "0")).distinct().count() == 1;
+  }
+
+  private static String inNumbers(String stem) {
+    return HALF_DAY.matcher(words(stem).replaceAll(NameWords::ofWord)).replaceAll(NameWords::ofTime);
+  }
+
+  private static Matcher words(String name) {
+    return WORD.matcher(T_BEFORE_TIME.matcher(name).replaceAll("_"));
+  }
+
+  private static Stream<Month> months(String name) {
+    return words(name).results().flatMap(word -> meaning(word.group(2), Month.values()).stream());
+  }
+
   private static boolean hasMonth(String name) {
-    return WORD.matcher(name.substring(name.lastIndexOf('/') + 1))
-        .results()
-        .anyMatch(word -> meaning(word.group(2), Month.values()).isPresent());
+    return months(name.substring(name.lastIndexOf('/') + 1)).findAny().isPresent();
   }
 
   private static String ofTime(MatchResult time) {

@@ -16,8 +16,14 @@ import org.apache.jena.riot.system.RiotChars;
  * parameters take it for the node's own.
  */
 public final class StrictLabels {
-  private static final String MARK = "hex-";
-  private static final Pattern GIVEN = Pattern.compile(MARK + "[0-9a-f]+");
+  /**
+   * Earlier releases let a patch store any label, so a plain prefix may be taken. Like a {@link
+   * BlankLabels#freshPrefix}, these random digits are not. Every way to store a label now goes
+   * through {@link #undo}, so none that is given out here is ever stored.
+   */
+  private static final String MARK = "hex-9d41c7e2b86f035a-";
+
+  private static final Pattern GIVEN = Pattern.compile(MARK + "(?:[0-9a-f]{2})++");
 
   private StrictLabels() {}
 
@@ -33,7 +39,7 @@ public final class StrictLabels {
 
   /** The label of the node that answers call so. It is one that a patch can store. */
   static String undo(String label) {
-    if (label.length() % 2 != 0 || !GIVEN.matcher(label).matches()) {
+    if (!GIVEN.matcher(label).matches()) {
       return label;
     }
     byte[] bytes = HexFormat.of().parseHex(label, MARK.length(), label.length());

@@ -15,7 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NameOrderTest {
   private static List<String> names(String folder, String series) {
@@ -78,7 +77,6 @@ class NameOrderTest {
         "Wed Dec 31 13:48:00 2025; Thu Jan  1 09:00:00 2026",
         "Wed Dec 31 13:48:00 UTC 2025; Thu Jan 1 09:00:00 UTC 2026",
         "2025_19May; 2025_02Jun; 2026_01Jan",
-        "2025/19-May; 2025/02-Jun",
         "3005202518; 3105202518; 0106202518",
         "30052025183000123; 31052025183000123; 01062025183000123",
         "site_01_30_12_2025; site_01_02_01_2026",
@@ -94,10 +92,17 @@ class NameOrderTest {
         "28-03-2025_27-04-2025; 27-04-2025_27-05-2025; 27-05-2025_26-06-2025",
         "19953_delete; 19963_add; 19973_march",
         "v2_1_20240821; v2_135_20240822",
-        "30Dec25; 02Jan26",
         "25Dec30; 26Jan02",
         "Apr-30; May-02; Jun-01",
-        "30Apr; 02May; 01Jun",
+        "01-01; 01-02; 02-01; 02-02",
+        "0105; 0211; 1005; 1140",
+        "1005; 1102",
+        "10.11; 11.10",
+        "25-11-05; 25-12-01",
+        "2026-01-05_10-09; 2026-01-05_11-02",
+        "v30.12.2025; v02.01.2026",
+        "v2_30.12.2025; v2_2.1.2026",
+        "001_12-30; 002_01-02",
         "01_Nov; 02_Dec; 03_Jan",
         "May01_11; May05_10",
         "2026-01-05_12-10AM; 2026-01-05_09-30AM; 2026-01-05_01-15PM",
@@ -122,7 +127,7 @@ class NameOrderTest {
         archive.nextRow();
       }
 
-      assertTrue(archive.sortLast(names.size()), folder);
+      assertTrue(archive.sortLast(names.size()), names::toString);
       assertEquals(names, packed.stream().sorted(NameOrder.of(packed).orElseThrow()).toList());
       assertEquals(
           packed,
@@ -141,6 +146,20 @@ class NameOrderTest {
         "30-12-24; 02-01-25",
         "301224; 020125",
         "Dec30; Jan02",
+        "2025/19-May; 2025/02-Jun",
+        "Nov; Dec; Jan",
+        "01Dec; 01Jan",
+        "30Dec25; 02Jan26",
+        "30Apr; 02May; 01Jun",
+        "0-base; 30Apr; 02May",
+        "jan/1; feb/1",
+        "31OctT0341; 02NovT0341",
+        "12-30; 01-02",
+        "p_30-01_0900; p_02-02_0900",
+        "site1_01-05; site1_02-03",
+        "1230; 0102",
+        "v12.6.2025; v12.7.2025; v13.1.2025",
+        "release-12_6_2025; release-13_1_2025",
         "06-15_2024; 06-10_2025",
         "23-06_2025-08-11; 01-07_2025-08-10",
         "31-05-2025-02-10; 01-06-2025-02-09"
@@ -151,15 +170,6 @@ class NameOrderTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aVersionThatIsAValidDateIsNotReordered() {
-    List<String> names = names("", "v12.6.2025; v12.7.2025; v13.1.2025");
-    NameOrder.of(names)
-        .ifPresent(order -> assertEquals(names, names.stream().sorted(order).toList()));
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void theDateOfAnArchivesFolderSettlesNoDoubt() {
     PatchFiles archive = new PatchFiles();
     List<String> names = names("28Dec2025/", "p_08-06-2025; p_09-05-2025; p_10-05-2025");
@@ -232,6 +242,16 @@ class NameOrderTest {
       })
   void otherDatesNeverHaveAWrongOrderAndSeldomNone(String date) {
     assertTrue(refusalsOfRandomSeries(date) < TIMES.size() * 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "dd-MM-yy", "MM-dd-yy", "d.M.yy_", "ddMMyy", "ddMMMyy", "dd-MM", "MM-dd", "MMdd", "ddMM",
+        "ddMMM", "MMM-dd", "ddMMM'T'"
+      })
+  void datesWithoutAWholeYearHaveTheirOrderOrNone(String date) {
+    assertTrue(refusalsOfRandomSeries(date) > 0);
   }
 
   /** Of 20 series for each form of time. A quarter of them start in December. */

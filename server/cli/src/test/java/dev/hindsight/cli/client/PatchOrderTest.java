@@ -77,6 +77,12 @@ class PatchOrderTest {
         RuntimeException.class, () -> PatchOrder.of(patches("01-02-2025 05-01-2025 12-12-2024")));
   }
 
+  @ParameterizedTest
+  @CsvSource({"01-02 12-30", "feb/1 jan/1", "v12.6.2025 v13.1.2025"})
+  void aWildcardWhoseNamesMayMisleadIsRefused(String listed) {
+    assertThrows(RuntimeException.class, () -> PatchOrder.of(patches(listed)));
+  }
+
   @Test
   void aFoldersArchivesAreLoadedIfTheyHaveDataThatIsNotUnpackedBesideThem(@TempDir Path folder)
       throws IOException {
