@@ -60,16 +60,17 @@ public sealed interface StoreOperation
 
   /**
    * It gets a patch that undoes the write of one version, and that was worked out from the writes
-   * through another. From {@link Rewind#LEVEL}.
+   * through another. A replay is from {@link Rewind#LEVEL}, and the other kinds are from level 3.
    */
   record Repair(int store, Kind kind, long after, long through) implements StoreOperation {
     /** What the patch is. */
     public enum Kind {
       REPLAY,
-      /** A replay whose rows are not as they were printed. From level 3. */
+      /** A replay whose rows are not as they were printed. */
       AMENDED_REPLAY,
-      /** From level 3. */
-      UNDELETE
+      UNDELETE,
+      /** An undelete whose rows are not as they were printed. */
+      AMENDED_UNDELETE
     }
   }
 
@@ -95,6 +96,7 @@ public sealed interface StoreOperation
               case REPLAY -> 12;
               case AMENDED_REPLAY -> 13;
               case UNDELETE -> 14;
+              case AMENDED_UNDELETE -> 15;
             };
         yield out.number(tag).number(repair.after).number(repair.through);
       }
@@ -129,6 +131,7 @@ public sealed interface StoreOperation
       case 12 -> new Repair(store, Repair.Kind.REPLAY, in.number(), in.number());
       case 13 -> new Repair(store, Repair.Kind.AMENDED_REPLAY, in.number(), in.number());
       case 14 -> new Repair(store, Repair.Kind.UNDELETE, in.number(), in.number());
+      case 15 -> new Repair(store, Repair.Kind.AMENDED_UNDELETE, in.number(), in.number());
       case 16 -> new Announce(store, in.fixed(), in.list(Decoder::term));
       case 17 -> new Adopt(store, in.fixed(), in.natural());
       default -> throw Decoder.malformed("unknown operation on a store");

@@ -34,10 +34,12 @@ public record CommitNotes(long through, List<Time> times, List<HomeChange> homes
       REVERTED,
       /** Its writes in the span that is the name have been made again. From level 2 on. */
       REPLAYED,
-      /** Its writes in that span have been made again by an edited patch. From level 3 on. */
+      /** Those writes have been made again by a patch that was edited. From level 3 on. */
       AMENDED,
       /** It has got back what the write just before that span deleted. From level 3 on. */
-      UNDELETED
+      UNDELETED,
+      /** It has got an undelete's patch that was edited. From level 3 on. */
+      ADAPTED
     }
 
     public void encode(Encoder out) {

@@ -118,6 +118,7 @@ final class ManifestEditor {
           REVERTED,
           REPLAYED,
           AMENDED,
+          ADAPTED,
           UNDELETED,
           CLEARED,
           EMPTIED,

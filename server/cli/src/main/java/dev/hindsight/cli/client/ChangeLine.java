@@ -39,6 +39,7 @@ public record ChangeLine(Kind kind, String text) {
     REPLAYED("H replayed "),
     AMENDED("H amended "),
     UNDELETED("H undeleted "),
+    ADAPTED("H adapted "),
     CLEARED("H cleared "),
     EMPTIED("H emptied "),
     UNRECORDED("H unrecorded "),

@@ -43,7 +43,7 @@ final class LaterWrites {
         stores.add(store);
       }
       case CLEARED, EMPTIED -> clears.add(new Clear(version, line));
-      case REVERTED, REPLAYED, AMENDED, UNDELETED -> repaired.add(store);
+      case REVERTED, REPLAYED, AMENDED, UNDELETED, ADAPTED -> repaired.add(store);
       default -> {}
     }
     repairs.learn(line, version);

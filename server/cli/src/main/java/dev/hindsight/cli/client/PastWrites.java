@@ -7,8 +7,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,11 +34,11 @@ final class PastWrites {
     return after(new Start(store, version));
   }
 
-  /** The headers of a store's repairs after a version, by their own. */
-  NavigableMap<Long, ChangeLine> repairsOf(String of, long version) throws IOException {
+  /** A store's repairs after a version. */
+  RepairLog repairsOf(String of, long version) throws IOException {
     return after(version).repaired.contains(of)
-        ? after(new Start(of, version)).repairs.headers
-        : new TreeMap<>();
+        ? after(new Start(of, version)).repairs
+        : new RepairLog(version);
   }
 
   private LaterWrites after(Start start) throws IOException {

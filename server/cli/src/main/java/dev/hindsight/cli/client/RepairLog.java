@@ -10,12 +10,14 @@ import org.jspecify.annotations.Nullable;
  * Finds the rollbacks, restores, replays and undeletes in one store's stream.
  *
  * <p>A patch that is loaded late, or once more, overwrites what was written since it was printed.
- * Working it out anew would take that back. So such an undelete is a client's write, and such a
- * replay is like an edited one.
+ * Working it out anew would take that back. So such a patch is like an edited one.
  */
 final class RepairLog {
   /** Their headers, by version. */
   final NavigableMap<Long, ChangeLine> headers = new TreeMap<>();
+
+  /** By version, the spans of the undeletes that count as clients' writes. */
+  final NavigableMap<Long, VersionSpan> ownUndeletes = new TreeMap<>();
 
   /** The last write that may have removed a quad. */
   private long lastRemoval;
@@ -46,9 +48,12 @@ final class RepairLog {
         headers.put(version, line);
         undisturbed = null;
       }
-      case UNDELETED -> {
-        if (lastRemoval <= VersionSpan.parse(line.value()).through()) {
+      case UNDELETED, ADAPTED -> {
+        VersionSpan writes = VersionSpan.parse(line.value());
+        if (line.kind() == Kind.UNDELETED && lastRemoval <= writes.through()) {
           headers.put(version, line);
+        } else {
+          ownUndeletes.put(version, writes);
         }
         undisturbed = null;
       }

@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,10 +35,9 @@ final class RepairPatch {
   private final long bad;
   private final Way way;
   private final Consumer<ChangeLine> out;
+  private final MissedDeletes missed;
+  private final OwnUndeletes ownUndeletes;
   private final RowChecksum checksum = new RowChecksum();
-
-  /** The last write whose removals are not all known, or 0. */
-  private long lastUnrecorded;
 
   /** The last amended replay that had to be worked out anew, or 0. */
   private long lastAmended;
@@ -52,6 +50,8 @@ final class RepairPatch {
       GatewayClient client, @Nullable String store, long bad, Way way, Consumer<ChangeLine> out) {
     Usage.require(bad > 0, "a write's version is at least 1");
     past = new PastWrites(client, store);
+    missed = new MissedDeletes(past);
+    ownUndeletes = new OwnUndeletes(past, bad, way);
     this.store = store;
     this.bad = bad;
     this.way = way;
@@ -99,7 +99,7 @@ final class RepairPatch {
   }
 
   private boolean hasAmendedReplay(String of) throws IOException {
-    return past.repairsOf(of, bad).values().stream()
+    return past.repairsOf(of, bad).headers.values().stream()
         .anyMatch(header -> header.kind() == Kind.AMENDED);
   }
 
@@ -133,7 +133,7 @@ final class RepairPatch {
       // All stores have the same standing writes, so each of those is printed whole.
       StandingWrites all = new StandingWrites(later.all, new TreeMap<>(), bad, way);
       for (String each : stores) {
-        deleteMissed(each, bad, later, all, out);
+        missed.give(each, bad, later, all.after(bad), out);
       }
       copy(store, later.all, later, all, out);
     }
@@ -178,12 +178,15 @@ final class RepairPatch {
       throws IOException {
     LaterWrites later = past.after(undone);
     long first =
-        past.repairsOf(of, undone).values().stream()
+        past.repairsOf(of, undone).headers.values().stream()
             .filter(header -> header.kind() == Kind.REPLAYED || header.kind() == Kind.AMENDED)
             .mapToLong(header -> VersionSpan.parse(header.value()).after())
             .reduce(undone, Math::min);
-    StandingWrites standing = new StandingWrites(later.all, past.repairsOf(of, first), bad, way);
+    StandingWrites standing = new StandingWrites(later.all, past.repairsOf(of, first).headers, bad, way);
     lastAmended = Math.max(lastAmended, standing.lastAmended());
+    if (undone == bad) {
+      ownUndeletes.check(of, standing);
+    }
     Map.Entry<Long, Revert> earlier = standing.reverts.headMap(undone, false).firstEntry();
     if (earlier != null) {
       goBack(of, undone - 1, earlier.getValue(), lines);
@@ -193,11 +196,11 @@ final class RepairPatch {
     if (overAll != null) {
       goBack(of, undone - 1, overAll, lines);
     }
-    deleteMissed(of, undone, later, standing, lines);
+    missed.give(of, undone, later, standing.after(undone), lines);
     long reached = undone;
     for (long hiding : standing.hiding) {
       copy(of, new VersionSpan(reached, hiding), later, standing, lines);
-      deleteMissed(of, hiding, later, standing, lines);
+      missed.give(of, hiding, later, standing.after(hiding), lines);
       reached = hiding;
     }
     copy(of, new VersionSpan(reached, later.all.through()), later, standing, lines);
@@ -291,60 +294,17 @@ final class RepairPatch {
         });
   }
 
-  /** Gives those of a write's deletions that a later one would have made, had it found them. */
-  private void deleteMissed(
-      String from,
-      long version,
-      LaterWrites later,
-      StandingWrites standing,
-      Consumer<ChangeLine> lines)
-      throws IOException {
-    List<VersionSpan> writes = standing.after(version);
-    if (writes.isEmpty()) {
-      return;
-    }
-    lines.accept(ChangeLine.BEGIN);
-    boolean emptied =
-        later.emptyings(writes).values().stream().anyMatch(stores -> stores.contains(from));
-    Set<String> cleared = later.cleared(writes);
-    if (emptied || !cleared.isEmpty()) {
-      past.read(
-          from,
-          only(version),
-          List.of(),
-          (line, _) -> {
-            if (line.kind() == Kind.DELETE
-                && (cleared.contains(line.graph())
-                    || (emptied && !line.graph().equals(Store.GRAPH_PREFIX + from)))) {
-              lines.accept(line);
-            }
-          });
-    }
-    // These also tell whether an emptying was meant for the store's own graph.
-    past.read(
-        from,
-        only(version),
-        writes.stream().flatMap(span -> Stream.of("missed-by", span.toString())).toList(),
-        (line, _) -> {
-          switch (line.kind()) {
-            case DELETE -> lines.accept(line);
-            case UNRECORDED -> lastUnrecorded = Math.max(lastUnrecorded, line.version());
-            default -> {}
-          }
-        });
-    lines.accept(ChangeLine.COMMIT);
-  }
-
   /** Fails if the patch that was given may go against a later write. */
   void requireExact() {
+    ownUndeletes.requireIndependent();
     Usage.require(
         lastAmended == 0,
         "the patch is whole, but takes the replay of version %d as it was printed. That was edited, or loaded after other writes. Repeat such changes after you load this patch"
             .formatted(lastAmended));
     Usage.require(
-        lastUnrecorded == 0,
+        missed.lastUnrecorded() == 0,
         "the patch is whole, but may bring back too much: the cluster does not remember all deletes with no graph up to version %d. Repeat those deletes after you load it"
-            .formatted(lastUnrecorded));
+            .formatted(missed.lastUnrecorded()));
   }
 
   private static Consumer<ChangeLine> additions(Consumer<ChangeLine> to) {

@@ -41,7 +41,8 @@ final class Headers {
           HomeChange.Kind.REVERTED,
           HomeChange.Kind.REPLAYED,
           HomeChange.Kind.AMENDED,
-          HomeChange.Kind.UNDELETED);
+          HomeChange.Kind.UNDELETED,
+          HomeChange.Kind.ADAPTED);
 
   /** A bare key, and the mask of its write's stores. */
   private record Key(long stores, Term text) {}
@@ -134,7 +135,7 @@ final class Headers {
             home.kind().name().toLowerCase(Locale.ROOT),
             switch (home.kind()) {
               case GRAPH -> home.name();
-              case REWOUND, REVERTED, REPLAYED, AMENDED, UNDELETED ->
+              case REWOUND, REVERTED, REPLAYED, AMENDED, UNDELETED, ADAPTED ->
                   Term.string(home.name().text());
               case PREFIX, RELEASED -> Term.string(new GraphPrefix(home.name()).toString());
             });

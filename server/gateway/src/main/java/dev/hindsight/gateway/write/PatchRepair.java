@@ -43,7 +43,18 @@ public final class PatchRepair implements AutoCloseable {
   private @Nullable Purpose last;
   private @Nullable Seal seal;
 
-  private record Purpose(boolean replays, VersionSpan writes) {}
+  private record Purpose(boolean replays, VersionSpan writes) {
+    /** Null if the ledger cannot note it at that level. */
+    Repair.@Nullable Kind kindAt(int level, boolean intact) {
+      if (level < Release.THIRD_LEVEL) {
+        return replays && level >= StoreOperation.Rewind.LEVEL ? Repair.Kind.REPLAY : null;
+      }
+      if (replays) {
+        return intact ? Repair.Kind.REPLAY : Repair.Kind.AMENDED_REPLAY;
+      }
+      return intact ? Repair.Kind.UNDELETE : Repair.Kind.AMENDED_UNDELETE;
+    }
+  }
 
   private record Seal(long era, long checksum) {}
 
@@ -83,24 +94,15 @@ public final class PatchRepair implements AutoCloseable {
     boolean intact = given != null && given.checksum == checksum;
     purposes.forEach(
         (store, purpose) -> {
-          // An undelete that was edited is a write like any other.
-          if (purpose.replays || intact) {
-            Repair.Kind replay = intact ? Repair.Kind.REPLAY : Repair.Kind.AMENDED_REPLAY;
-            Repair.Kind kind = purpose.replays ? replay : Repair.Kind.UNDELETE;
-            VersionSpan writes = purpose.writes;
-            load.describe(
-                (catalog, record) -> {
-                  if (given != null && !catalog.history().includes(given.era, writes.through())) {
-                    return;
-                  }
-                  if (catalog.level() >= Release.THIRD_LEVEL) {
-                    record.repair(store, kind, writes.after(), writes.through());
-                  } else if (catalog.level() >= StoreOperation.Rewind.LEVEL && purpose.replays) {
-                    // Level 2 has only this kind.
-                    record.repair(store, Repair.Kind.REPLAY, writes.after(), writes.through());
-                  }
-                });
-          }
+          VersionSpan writes = purpose.writes;
+          load.describe(
+              (catalog, record) -> {
+                Repair.Kind kind = purpose.kindAt(catalog.level(), intact);
+                if (kind != null
+                    && (given == null || catalog.history().includes(given.era, writes.through()))) {
+                  record.repair(store, kind, writes.after(), writes.through());
+                }
+              });
         });
   }
 

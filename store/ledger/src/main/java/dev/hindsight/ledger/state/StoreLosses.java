@@ -67,6 +67,7 @@ final class StoreLosses {
               case REPLAY -> Kind.REPLAYED;
               case AMENDED_REPLAY -> Kind.AMENDED;
               case UNDELETE -> Kind.UNDELETED;
+              case AMENDED_UNDELETE -> Kind.ADAPTED;
             },
             new VersionSpan(repair.after(), repair.through()));
       } else if (operation instanceof Standby.Step step && apply() && step.endsKeys()) {

@@ -1,11 +1,13 @@
 package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.conformance.Runbook;
 import dev.hindsight.conformance.Shell;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
@@ -28,6 +31,7 @@ class UndoModelTest extends OnTwoClusters {
   private static final String OWN = "urn:store:a";
   private static final List<String> GRAPHS = List.of(OWN, "urn:listed", "urn:doc:1");
   private static final Pattern ROW = Pattern.compile("(?m)^A <urn:s:(\\d)> .* <(.*)> \\.$");
+  private static final Pattern FIRST = Pattern.compile("First undo version (\\d+)");
 
   private record Quad(int subject, String graph) {
     String triple() {
@@ -48,6 +52,9 @@ class UndoModelTest extends OnTwoClusters {
 
   /** What stood just before each write. */
   private final Map<Long, List<Write>> before = new HashMap<>();
+
+  /** By the version of each misused undelete, that of its delete. */
+  private final Map<Long, Long> misused = new HashMap<>();
 
   private SplittableRandom random;
 
@@ -151,6 +158,7 @@ class UndoModelTest extends OnTwoClusters {
             .map(row -> new Quad(Integer.parseInt(row.group(1)), row.group(2)))
             .toList();
     long version = version(primary.send("POST", "/load", PATCH, patch));
+    misused.put(version, bad.version);
     note(new Write(version, _ -> false, adds, false), "a patch that adds " + adds);
   }
 
@@ -160,8 +168,27 @@ class UndoModelTest extends OnTwoClusters {
     standing.add(write);
   }
 
+  /** Does as the refusals say. Then no misused undelete may keep a quad of the bad write. */
+  private void undoDependents(Write bad, String option) throws IOException {
+    for (Matcher refusal;
+        (refusal = FIRST.matcher(Shell.run("changes", option, bad.version, "--url", primary.url()).error())).find(); ) {
+      long version = Long.parseLong(refusal.group(1));
+      assertTrue(misused.containsKey(version), refusal.group());
+      run(UndoRunbookTest.WAYS.get(1), standing.stream().filter(write -> write.version == version).findAny().orElseThrow());
+    }
+    for (Write write : standing) {
+      assertTrue(
+          misused.getOrDefault(write.version, 0L) <= bad.version
+              || Collections.disjoint(write.adds, bad.adds),
+          () -> String.join("\n", steps));
+    }
+  }
+
   private void undo(Write bad) throws IOException {
     int choice = random.nextInt(8);
+    if (choice > 0) {
+      undoDependents(bad, bad.undeletable && choice > 2 ? "--undelete" : "--replay-after");
+    }
     if (choice < 2) {
       primary.send("POST", "/rollback?store=a&to=" + (bad.version - 1)).ok();
       steps.add(newest() + ": a rollback to before " + bad.version);
@@ -172,8 +199,10 @@ class UndoModelTest extends OnTwoClusters {
       return;
     }
     // After that rollback, this is a second try.
-    String way =
-        UndoRunbookTest.WAYS.get(bad.undeletable && choice > 2 ? 0 : 1 + random.nextInt(2));
+    run(UndoRunbookTest.WAYS.get(bad.undeletable && choice > 2 ? 0 : 1 + random.nextInt(2)), bad);
+  }
+
+  private void run(String way, Write bad) throws IOException {
     new Runbook(
             "undo-delete.md",
             primary.url(),

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the commands of docs/runbooks/undo-delete.md as they are printed. */
 class UndoRunbookTest extends OnTwoClusters {
@@ -377,18 +376,39 @@ class UndoRunbookTest extends OnTwoClusters {
     assertUndoingChangesNothingElse(load);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void norDoesOneThatWasEdited() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLoadIsNotUndoneBehindAnEditedOrLateUndeleteThatHasItsQuads(boolean edited)
+      throws IOException {
     primary.update("INSERT DATA { <urn:s> <urn:p> <urn:one> }").ok();
     long load = load("bad", false);
-    String patch = repairPatch("--undelete", version(primary.update("DELETE WHERE { ?s ?p ?o }")));
-    loadPatch(patch.replace("urn:one", "urn:two"));
+    long delete = version(primary.update("DELETE WHERE { ?s ?p ?o }"));
+    String patch = repairPatch("--undelete", delete);
+    if (!edited) {
+      primary.update("INSERT DATA { <urn:x> <urn:p> 1 }").ok();
+      primary.update("DELETE DATA { <urn:x> <urn:p> 1 }").ok();
+    }
+    long undelete = loadPatch(edited ? patch.replace("urn:one", "urn:two") : patch);
+    assertMustUndoFirst(undelete, "--replay-after", load);
+
+    runSection("Roll the store back", "a", undelete);
     runSection("Roll the store back", "a", load);
-    assertEquals(
-        0,
-        export(primary).stream().filter(quad -> quad.contains("urn:bad")).count(),
-        "quads of the undone load");
+    loadPatch(repairPatch("--undelete", delete).replace("urn:one", "urn:two"));
+    assertEquals(List.of("<urn:s> <urn:p> <urn:two> <urn:store:a> ."), export(primary));
+  }
+
+  @Test
+  void aDeleteIsNotUndoneBehindAnEditedUndeleteThatLacksItsQuads() {
+    primary.update("INSERT DATA { <urn:s> <urn:p> <urn:one> ; <urn:q> 1 }").ok();
+    long earlier = version(primary.update("DELETE WHERE { ?s <urn:q> ?o }"));
+    String patch = repairPatch("--undelete", version(primary.update("CLEAR ALL")));
+    assertMustUndoFirst(loadPatch(patch.replace("urn:one", "urn:two")), "--undelete", earlier);
+  }
+
+  private void assertMustUndoFirst(long undelete, String option, long bad) {
+    Shell refused = Shell.run("changes", option, bad, "--url", primary.url());
+    assertEquals(1, refused.status());
+    assertTrue(refused.error().contains("First undo version " + undelete + ","), refused::error);
   }
 
   @Test
