@@ -94,6 +94,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Patches](patches.md) | Only the last row of each quad is loaded, and our own parser reads it. |
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
 | [Keeping states](keeping-states.md) | A small clear's count is an ordinary read, and nodes that share a disk agree on a reserve without knowing of each other. |
+| [History on a filling disk](history-on-a-full-disk.md) | History gives way to writes after an alert, and what a following backup has yet to read goes last. |
 | [The change stream](changes-feed.md) | Each replica keeps what it applies, the ledger the times and homes, and a gateway merges them. |
 | [Handing history over](handing-history-over.md) | A node deletes changes and rollback states only once their new holders have them. |
 | [Retiring a primary](retiring-a-primary.md) | A promotion first stops the old primary, and fetches its last writes. |

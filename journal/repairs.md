@@ -10,9 +10,10 @@
 
 **Patches that the operator has made their own.** Working a patch out anew drops its rows, which is right only if they are what the rule gave.
 
-- A patch ends with its era and a checksum of its rows. The gateway notes an edited replay as amended, and does not note an edited undelete or another cluster's patch.
+- A patch ends with its era and a checksum of its rows. The gateway notes an edited patch as such, and does not note another cluster's.
 - `RepairLog` finds the patches that were loaded late or again: an undelete after a removal from its store, and a replay after any other write since its rollback. It treats them as edited. A mere repeat is still a repair, so that a retry changes nothing.
 - An amended replay's rows stand, and its writes still say which deletes found nothing. If one of those writes is undone, the edits cannot be told from the rest, so `changes` exits 1 and says so.
+- An edited undelete's rows stand too. That is exact unless they depend on the write being undone: they hold quads that it added, or lack quads that both it and the undeleted write were meant to remove. `OwnUndeletes` tests for both, and `changes` then exits 1. The way out is to undo the undelete first, which is always exact.
 
 **Tried first.** A count of the rows instead of a checksum, and no test for lateness. A later repair then reversed a corrected value, and the second load of an `undo.rdfp`.
 
@@ -22,7 +23,7 @@
 
 **Costs.**
 
-- Two more kinds of note in a commit, at level 2. An undelete travels as a bulk load, however small.
+- Three more kinds of note in a commit, at level 3. An undelete travels as a bulk load, however small.
 - Every patch's rows are checksummed as they are read.
 - An undelete reads the later writes three times, and not twice.
 - If an earlier write was undone after the bad one, the repair needs the changes back to that write, and fails with `VERSION_GONE` without them.

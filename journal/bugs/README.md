@@ -6,23 +6,21 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [The date in a zip's folder decides how its patches' dates are read](dated-folder-decides-its-patches-order.md)
+- [A ledger and keepers that are put back to before a drain start without later writes](cluster-put-back-to-before-a-drain.md)
+- [Damage that leaves a valid file is not noticed](damage-that-leaves-a-valid-file.md)
 - [`salvage --discard` is refused after a late keeper](discard-refused-after-late-keeper.md)
-- [An undelete that was edited keeps the quads of a load that is undone afterwards](edited-undelete-keeps-an-undone-load.md)
 - [A keyed repeat applies twice once its key has been forgotten](expired-key-applies-twice.md)
 - [Fault runs that miss their limits on full cores](fault-seeds-not-yet-traced.md)
 - [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
-- [Changes or rollback states of over a tenth of a filling disk end before their time](large-history-gives-way-to-writes.md)
 - [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
 - [A serving copy that loads outgrow passes its limit by over a tenth](outgrown-copy-passes-its-slack.md)
 - [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
 - [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
 - [A primary of release 0.4.0 that returns after a promotion answers from old data](returning-old-release-answers.md)
 - [A join on computed text with no ASCII letter or digit fails at an endpoint's cap](service-computed-key-without-ascii-fails-at-a-cap.md)
-- [Some patches' names are taken for what they are not](some-patch-names-mislead.md)
 - [A cold or starved cluster refused some requests late](starved-cluster-refuses-late.md)
-- [A blank node that was stored under the escaped label of another cannot be named](stored-hex-label-names-another-node.md)
 - [Searches are slow or refused for two minutes after a restart](text-indexes-are-not-saved.md)
 - [Work that nobody could foresee is refused late](unforeseen-work-is-refused-late.md)
 - [A load of over 100,000 new graphs holds up queries for a moment](wide-load-holds-up-queries.md)
@@ -146,6 +144,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One damaged byte in the leader's log kept a follower out](damaged-leader-log-blocks-a-follower.md)
 - [A backup with a damaged manifest could never go on](damaged-manifest-ends-a-backup.md)
 - [Jena's `loadDataset` got 415 from `/sparql`](dataset-posted-to-sparql-refused.md)
+- [The date in a zip's folder decided how its patches' dates were read](dated-folder-decides-its-patches-order.md)
 - [Patches with other forms of date applied out of order](dated-patches-still-apply-out-of-order.md)
 - [A dead gateway's right of way delayed loads after every gateway start](dead-claim-delays-writes.md)
 - [With the ledger dead, look-ups got 429](dead-ledger-gives-429.md)
@@ -185,6 +184,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A store whose drop was lost with the ledger takes writes that a rebuild drops](dropped-store-takes-writes-in-a-waiver.md)
 - [The node of a waived and dropped store gave a rebuild the lost history's layout](dropped-waived-node-misleads-rebuild.md)
 - [An Ed448 certificate ended HTTPS](ed448-certificate-ends-https.md)
+- [An undelete that was edited kept the quads of a load that was undone afterwards](edited-undelete-keeps-an-undone-load.md)
 - [A store whose replicas had all lost their disks could not be brought back](emptied-store-cannot-come-back.md)
 - [An archive of no bytes emptied a store](empty-archive-replaces-store.md)
 - [A delete of nothing gave the graph's name to the deleter's store](empty-delete-claims-graph-name.md)
@@ -291,6 +291,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A very large `BIND` behind a join or a subquery broke the answer off](large-bind-behind-join-breaks-off.md)
 - [A very large `BIND` inside an `OPTIONAL` or a joined subquery broke the answer off](large-bind-inside-optional-breaks-off.md)
 - [A large deleting load failed on its second attempt](large-delete-fails-beside-unrelated-writes.md)
+- [A filling disk dropped changes that a backup needed, with no warning](large-history-gives-way-to-writes.md)
 - [A large PUT to an existing graph gives its store 4 s, not 60](large-put-gives-up-early.md)
 - [A large request that finds no memory for ten seconds is refused late](large-request-refused-late.md)
 - [A shard that filled 44% of its disk could not be split](large-shard-cannot-be-split.md)
@@ -627,6 +628,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A small load gives its store seconds, not a load's minute](small-upload-gives-up-early.md)
 - [A clear keeps no state for what several small writes add just before its commit](small-writes-before-clear-not-counted.md)
 - [Five writes of one triple each ended a store's state for a rollback](small-writes-end-rollback-state.md)
+- [Some patches' names were taken for what they are not](some-patch-names-mislead.md)
 - [A sort took the heavy lane's refusal for a lack of memory, and ran on in no lane](sort-swallows-heavy-refusal.md)
 - [A sort waits until its deadline for memory that unread answers hold](sort-waits-for-unread-answers.md)
 - [Patches named in hexadecimal were reordered](sortable-patch-names-are-reordered.md)
@@ -656,6 +658,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`restore --store` restored no idempotency keys](store-restore-forgets-keys.md)
 - [The restore of one store failed while another was down](store-restore-needs-other-store.md)
 - [After `restore --store`, a repeat was acknowledged though another store lacked the write](store-restore-swallows-shared-write.md)
+- [A blank node that was stored under the escaped label of another could not be named](stored-hex-label-names-another-node.md)
 - [A token that was stored was called not applied](stored-token-called-not-applied.md)
 - [A store that gave a stray back could not be rolled back to before that](stray-repair-ends-rollback.md)
 - [The repair of stray graphs took the home of healthy ones](stray-repair-unlists-other-graphs.md)

@@ -8,4 +8,4 @@ Status: fixed
 - **Fix.** Each kind keeps a tenth of the disk however full it is, which the nodes on one disk share. Beyond that, changes follow the rule of the states: they may take as much as stays free.
 - **Test.** `ChangeLogTest` and `KeptStatesTest`, on simulated disks.
 - **Cost.** A filling disk stops writes up to a fifth of its size earlier.
-- **Left.** [Larger histories still give way](large-history-gives-way-to-writes.md).
+- **Later.** [Larger histories give way in an order](large-history-gives-way-to-writes.md).

@@ -1,9 +1,11 @@
-# Some patches' names are taken for what they are not
+# Some patches' names were taken for what they are not
 
-Status: open
+Status: fixed
 
 - **Found by** fuzzers of [the grammar of dates](rare-patch-dates-misordered.md), a developer's and a tester's.
-- **How it shows.** The versions `v12.6.2025`, `v13.1.2025` go as dates. `12-30`, `01-02` go as counters, as do `31OctT0341` and, now and then, `26-11-25024247`. Of the tester's 67,290 series, three are wrong, all of the first kind.
-- **Cause.** The first two are valid both ways, and nothing in the names says which is meant. In the others a time is attached to a month's name, or to a year of two digits.
-- **What was tried.** Nothing for these. To refuse the first two would refuse ordinary dates and counters too. `H prev` headers give the right order.
-- **Test.** `NameOrderTest.aVersionThatIsAValidDateIsNotReordered`, expected to fail.
+- **How it showed.** The versions `v12.6.2025`, `v13.1.2025` went as dates. `12-30`, `01-02` went as counters, as did `31OctT0341`.
+- **Cause.** Such names are valid both ways, and the grammar chose one.
+- **Fix.** Only a year of four digits makes a date that reorders names. The rules that ordered other dates are gone: those now only put the written order in doubt, and the load is refused. So does a `v` or `release` before an unpadded date, and so do months' names in only some files or in folders.
+- **Cost.** Padded pairs with gaps, such as `01-05`, `02-03`, are refused even if they are counters. Pairs that count up are not.
+- **Rejected.** Refusing all but counters and ISO dates would be far less code, but the manual of 0.5.0 promises the calendar's order for any date with a whole year. For that reason `drugs-13.1.2025` is still a date.
+- **Tests.** `NameOrderTest`, with random series in twelve forms that lack a whole year, and `PatchOrderTest`.

@@ -10,6 +10,8 @@ tests:
       - { series: 'hindsight_node_disk_free_bytes{job="hindsight", instance="g1", node="db1"}', values: 900-10x30 }
       - { series: 'hindsight_node_disk_size_bytes{job="hindsight", instance="g1", node="db2"}', values: 1000x30 }
       - { series: 'hindsight_node_disk_free_bytes{job="hindsight", instance="g1", node="db2"}', values: 500x30 }
+      - { series: 'hindsight_node_history_fill_ratio{job="hindsight", instance="g1", node="db1"}', values: 0.5x30 }
+      - { series: 'hindsight_node_history_fill_ratio{job="hindsight", instance="g1", node="db2"}', values: 0.5x19 0.8x10 }
       - { series: 'hindsight_node_certificate_end_timestamp_seconds{job="hindsight", instance="g1", node="db1"}', values: 86400x30 }
       - { series: 'hindsight_node_certificate_end_timestamp_seconds{job="hindsight", instance="g1", node="db2"}', values: 8640000x30 }
       - { series: 'hindsight_store_writable{job="hindsight", instance="g1", store="genes"}', values: 0x30 }
@@ -21,6 +23,7 @@ tests:
           - { labels: '{alertname="HindsightLedgerMemberMissing", node="db2"}', value: 1 }
           - { labels: '{alertname="HindsightStoreOutOfService"}', value: 1 }
           - { labels: '{alertname="HindsightDiskFilling", node="db1"}', value: 1 }
+          - { labels: '{alertname="HindsightHistoryEnding", node="db2"}', value: 1 }
           - { labels: '{alertname="HindsightCertificateEnding", node="db1"}', value: 1 }
   - interval: 1m
     input_series:

@@ -50,6 +50,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.node }} is nine tenths full, or will be full in four hours."
+      - alert: HindsightHistoryEnding
+        expr: max by (job, node) (hindsight_node_history_fill_ratio) > 0.75
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.node }} will soon drop changes or rollback states early, or has. Add room, and check that backups keep up."
       - alert: HindsightAuditLinesLost
         expr: increase(hindsight_audit_lost_lines_total[10m]) > 0 or min_over_time(hindsight_audit_overdue_lines[1m]) > 0
         labels: { severity: warning }

@@ -3,6 +3,7 @@ package dev.hindsight.node;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.ledger.LedgerClient;
@@ -59,8 +60,7 @@ final class HealthRelay implements Network.Handler {
   }
 
   private CompletableFuture<byte[]> askNodes(Layout layout) {
-    return KnownNodes.ask(network, roles.apply(layout))
-        .thenApply(members -> new Encoder().list(members, HealthRelay::encode).toBytes());
+    return KnownNodes.ask(network, roles.apply(layout)).thenApply(this::encodeAll);
   }
 
   private CompletableFuture<byte[]> askReplicas(Layout layout) {
@@ -73,7 +73,7 @@ final class HealthRelay implements Network.Handler {
   static CompletableFuture<Optional<List<Fleet.Member>>> nodes(
       Network network, List<String> relays) {
     return ask(network, relays, Question.NODES)
-        .thenApply(reply -> reply.map(in -> in.list(HealthRelay::decode)));
+        .thenApply(reply -> reply.map(HealthRelay::decodeAll));
   }
 
   /** Nothing if no relay says, or if it speaks of another layout, as it may just after a change. */
@@ -118,6 +118,20 @@ final class HealthRelay implements Network.Handler {
     return any;
   }
 
+  private byte[] encodeAll(List<Fleet.Member> members) {
+    Encoder out = new Encoder().list(members, HealthRelay::encode);
+    if (network.level() >= Release.THIRD_LEVEL) {
+      members.forEach(member -> out.number(member.historyPercent()));
+    }
+    return out.toBytes();
+  }
+
+  private static List<Fleet.Member> decodeAll(Decoder in) {
+    return in.list(HealthRelay::decode).stream()
+        .map(member -> in.hasMore() ? member.withHistoryPercent(in.natural()) : member)
+        .toList();
+  }
+
   private static void encode(Encoder out, Fleet.Member member) {
     out.string(member.name()).list(member.roles(), Encoder::string);
     out.bool(member.answers()).bool(member.ready()).bool(member.votesInLedger());
@@ -134,6 +148,7 @@ final class HealthRelay implements Network.Handler {
         in.bool(),
         in.number(),
         in.number(),
-        in.number());
+        in.number(),
+ 0);
   }
 }

@@ -102,7 +102,8 @@ record KnownNodes(
             && !report.waitingFor().contains(Node.LEDGER_WAIT),
         report.diskFreeBytes(),
         report.diskBytes(),
-        report.certificateEndSecond());
+        report.certificateEndSecond(),
+ report.historyPercent());
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.http.HttpServer;
@@ -29,6 +30,7 @@ import dev.hindsight.node.sharding.DiskGauge;
 import dev.hindsight.node.sharding.ShardingLoop;
 import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.prune.KeyFilterService;
+import dev.hindsight.replica.HistoryFill;
 import dev.hindsight.replica.DiskWatch;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.replica.ShardStatus;
@@ -191,7 +193,7 @@ public final class Node {
     network.serve(
         Service.NODE,
         new NodeControl(
-            () -> report(data.toFile(), certificatesEnd),
+            () -> report(network.level(), data.toFile(), certificatesEnd),
             () -> Objects.toString(rootHash, ""),
             event -> Optional.ofNullable(gateway).ifPresent(here -> here.audit().add(event)),
             meet));
@@ -393,7 +395,7 @@ public final class Node {
     return waits.stream().flatMap(Supplier::get).collect(Collectors.joining("; "));
   }
 
-  private NodeReport report(File disk, Optional<Instant> certificatesEnd) {
+  private NodeReport report(int level, File disk, Optional<Instant> certificatesEnd) {
     Optional<Instant> httpsEnd = Optional.ofNullable(gateway).flatMap(Gateway::certificateEnd);
     String waiting = awaited();
     return new NodeReport(
@@ -409,7 +411,8 @@ public final class Node {
         Stream.concat(certificatesEnd.stream(), httpsEnd.stream())
             .mapToLong(Instant::getEpochSecond)
             .min()
-            .orElse(0));
+            .orElse(0),
+        level >= Release.THIRD_LEVEL ? HistoryFill.PROCESS.percent() : 0);
   }
 
   private <T extends AutoCloseable> T keep(T part) {

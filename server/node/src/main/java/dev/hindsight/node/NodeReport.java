@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
  * @param reads how often queries have opened each shard in this life
  * @param ageNanos how long this life has been
  * @param certificateEndSecond since 1970, for the one that ends first; 0 if it has none
+ * @param historyPercent see {@link dev.hindsight.replica.HistoryFill}. It is 0 below level 3, and 0 is not sent
  */
 public record NodeReport(
     NodeState state,
@@ -29,9 +30,10 @@ public record NodeReport(
     long ageNanos,
     long diskFreeBytes,
     long diskBytes,
-    long certificateEndSecond) {
+    long certificateEndSecond,
+ int historyPercent) {
   public static final NodeReport UNREACHABLE =
-      new NodeReport(NodeState.UNREACHABLE, "", 0, List.of(), 0, Map.of(), 0, 0, 0, 0);
+      new NodeReport(NodeState.UNREACHABLE, "", 0, List.of(), 0, Map.of(), 0, 0, 0, 0, 0);
 
   /** Whether all its other roles are ready. Only a gateway's wait is listed after a replica's. */
   public boolean awaitsOnlyShards() {
@@ -39,7 +41,7 @@ public record NodeReport(
   }
 
   public byte[] encode() {
-    return new Encoder()
+    Encoder report = new Encoder()
         .string(state.name())
         .string(waitingFor)
         .fixed(life)
@@ -49,8 +51,8 @@ public record NodeReport(
         .number(ageNanos)
         .number(diskFreeBytes)
         .number(diskBytes)
-        .number(certificateEndSecond)
-        .toBytes();
+        .number(certificateEndSecond);
+    return (historyPercent == 0 ? report : report.number(historyPercent)).toBytes();
   }
 
   /** Asks a node. It does not fail. */
@@ -75,6 +77,7 @@ public record NodeReport(
         in.number(),
         in.number(),
         in.number(),
-        in.number());
+        in.number(),
+ in.hasMore() ? in.natural() : 0);
   }
 }

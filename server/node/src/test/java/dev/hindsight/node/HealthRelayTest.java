@@ -83,7 +83,7 @@ final class HealthRelayTest {
       Layout later = LAYOUT.with(new LayoutChange.AddStore("t", List.of(List.of("up"))));
       assertEquals(Optional.empty(), HealthRelay.replicas(gateway, RELAYS, later).join());
       assertEquals(
-          List.of(new Fleet.Member("down", List.of("replica"), false, false, false, 0, 0, 0)),
+          List.of(new Fleet.Member("down", List.of("replica"), false, false, false, 0, 0, 0, 0)),
           HealthRelay.nodes(gateway, RELAYS).join().orElseThrow());
     }
   }

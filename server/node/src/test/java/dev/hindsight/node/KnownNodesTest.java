@@ -37,7 +37,7 @@ class KnownNodesTest {
                         false,
                         0,
                         0,
-                        0))
+                        0, 0))
             .toList();
 
     assertEquals(

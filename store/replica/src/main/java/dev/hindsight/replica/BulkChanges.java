@@ -206,10 +206,16 @@ final class BulkChanges {
     return files;
   }
 
+  /** The sizes of the later versions' files. */
+  Map<Object, Long> filesAfter(long version) {
+    Map<Object, Long> files = new HashMap<>();
+    sizes.tailMap(version, false).values().forEach(files::putAll);
+    return files;
+  }
+
   /** The sizes of the files that the shard's data does not have too. */
   Map<Object, Long> files() {
-    Map<Object, Long> own = new HashMap<>();
-    sizes.values().forEach(own::putAll);
+    Map<Object, Long> own = filesAfter(0);
     if (!own.isEmpty()) {
       DataFolders.storesIn(requireNonNull(folder.getParent()))
           .forEach(store -> sizesIn(store).keySet().forEach(own::remove));

@@ -40,7 +40,7 @@ import org.slf4j.LoggerFactory;
 final class ChangeLog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ChangeLog.class);
   static final String PREFIX = "changes-";
-  private static final Duration LONGEST = Duration.ofDays(7);
+  static final Duration LONGEST = Duration.ofDays(7);
 
   /** Only whole files expire. */
   private static final Duration SEALED_EVERY = Duration.ofHours(1);
@@ -48,6 +48,7 @@ final class ChangeLog implements AutoCloseable {
   private static final int MOST_LISTED_CLEARED_BYTES = 512 << 10;
   private static final long MOST_UNSAVED_BYTES = 4 << 20;
 
+  final BackupMarks backups;
   private final Path folder;
   private final Shard shard;
   private final ChangeClock clock;
@@ -93,6 +94,7 @@ final class ChangeLog implements AutoCloseable {
     }
     clock = new ChangeClock(folder);
     clock.catchUp();
+    backups = new BackupMarks(folder, clock);
     parts = new ChangeParts(folder, clock);
     bulk = new BulkChanges(folder, clock);
     scrub = new ScrubSchedule(() -> SharedDisk.children(folder), this::check);
@@ -313,10 +315,21 @@ final class ChangeLog implements AutoCloseable {
             : lastUncovered(Math.min(applied, span.through())) > span.after());
   }
 
-  /** It leaves some slack, so that what is fetched is not deleted at once. */
-  boolean hasRoomFor(long more) {
+  /**
+   * Whether more changes fit, which go through a version. It leaves some slack, so that what is
+   * fetched is not deleted at once.
+   */
+  boolean hasRoomFor(long version, long more) throws IOException {
+    long backedUp = backups.savedByAll();
     long bytes = bytes();
-    return more == 0 || bytes + more <= budget.allowance(bytes) / 16 * 15;
+    return more == 0
+        || bytes + more <= budget.allowance(bytes) / 16 * 15
+        || (version > backedUp && unreadBytes(backedUp) + more <= budget.unreadAllowance() / 16 * 15);
+  }
+
+  /** As of the last {@link #bytes}. */
+  private long unreadBytes(long backedUp) {
+    return budget.partOf(bulk.filesAfter(backedUp)) + budget.partOf(parts.filesAfter(backedUp));
   }
 
   void adopt(ChangeFiles offered, Path copy) throws IOException {
@@ -339,7 +352,7 @@ final class ChangeLog implements AutoCloseable {
 
   private long bytes() {
     Map<Object, Long> files = bulk.files();
-    parts.addSizesTo(files);
+    files.putAll(parts.filesAfter(0));
     return budget.charge(files);
   }
 
@@ -374,7 +387,10 @@ final class ChangeLog implements AutoCloseable {
   }
 
   private void trim() throws IOException {
+    long backedUp = backups.savedByAll();
     long bytes = bytes();
+    long unread = unreadBytes(backedUp);
+    budget.noteUnread(unread);
     long allowed = budget.allowance(bytes);
     if (allowed / 2 >= shedAtBytes) {
       // The disk has room again.
@@ -384,20 +400,28 @@ final class ChangeLog implements AutoCloseable {
     while (true) {
       ChangeParts.Span part = parts.oldest();
       long version = bulk.oldest();
-      boolean crowded = bytes > allowed;
-      shedAtBytes = crowded ? allowed : shedAtBytes;
-      if (part != null && part.through() < version) {
-        if (!crowded && !hasExpired(folder.resolve(part.name()))) {
-          return;
-        }
-        bytes -= budget.partOf(parts.delete(part));
-      } else if (bulk.has(version) && (crowded || hasExpired(bulk.pathOf(version)))) {
-        // Later versions may have the same files. The next round finds that out.
-        bytes -= budget.partOf(bulk.delete(version));
-        lostFiles.accumulateAndGet(version, Math::max);
-
-      } else {
+      if (part != null && part.through() >= version) {
+        part = null;
+      }
+      if (part == null && !bulk.has(version)) {
         return;
+      }
+      long through = part != null ? part.through() : version;
+      boolean crowded = (through > backedUp ? Math.min(bytes, unread) : bytes) > allowed;
+      shedAtBytes = crowded ? allowed : shedAtBytes;
+      if (!crowded
+          && !hasExpired(part != null ? folder.resolve(part.name()) : bulk.pathOf(version))) {
+        return;
+      }
+      // Later versions may have the same files. The next round finds that out.
+      long freed = budget.partOf(part != null ? parts.delete(part) : bulk.delete(version));
+      bytes -= freed;
+      if (part == null) {
+        lostFiles.accumulateAndGet(version, Math::max);
+      }
+      if (through > backedUp) {
+        unread -= freed;
+        LOG.warn("The changes through version {} leave {} before a backup has read them", through, folder);
       }
     }
   }

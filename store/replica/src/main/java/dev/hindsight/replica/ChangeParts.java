@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -265,8 +266,11 @@ final class ChangeParts implements AutoCloseable {
     return requireNonNullElse(sealed.remove(span), Map.of());
   }
 
-  synchronized void addSizesTo(Map<Object, Long> files) {
-    sealed.values().forEach(files::putAll);
+  /** The sizes of the sealed files that have a later version. */
+  synchronized Map<Object, Long> filesAfter(long version) {
+    Map<Object, Long> files = new HashMap<>();
+    sealed.tailMap(new Span(Long.MAX_VALUE, version), false).values().forEach(files::putAll);
+    return files;
   }
 
   @Override

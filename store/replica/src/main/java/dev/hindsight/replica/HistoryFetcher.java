@@ -44,6 +44,9 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
    * @throws HindsightException if the source cannot be reached
    */
   boolean fetch(Source source, HistoryListing listing, long applied) throws IOException {
+    for (BackupMarks.Mark mark : listing.backups()) {
+      log.backups.note(mark);
+    }
     boolean hasStates = fetchStates(source, listing, applied);
     return fetchChanges(source, listing.changes(), applied) && hasStates;
   }
@@ -109,6 +112,7 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
         .keySet()
         .forEach(name -> findHere(source, name).ifPresent(path -> local.put(name, path)));
     if (!log.hasRoomFor(
+        wanted.version(),
         wanted.files().entrySet().stream()
             .filter(file -> !local.containsKey(file.getKey()))
             .mapToLong(Map.Entry::getValue)

@@ -12,12 +12,14 @@ import java.util.List;
  *
  * @param stateFiles the files to which the states refer
  * @param lenders where the rest is, if the folder has only a part so far
+ * @param backups there are none below level 3, and then they are not sent
  */
 record HistoryListing(
     List<ChangeFiles> changes,
     List<KeptStates.Lent> states,
     List<Loans.Item> stateFiles,
-    List<Lenders.Source> lenders) {
+    List<Lenders.Source> lenders,
+    List<BackupMarks.Mark> backups) {
 
   /** Lists a folder, which need not be open. It blocks. */
   static HistoryListing of(ShardFolder folder, long history) throws IOException {
@@ -31,21 +33,24 @@ record HistoryListing(
             ? new KeptStates(folder.path().resolve(KeptStates.FOLDER)).lend(files)
             : List.of();
     return new HistoryListing(
-        ChangeFiles.list(changes), states, files.stream().map(Loans.Item::of).toList(), lenders);
+        ChangeFiles.list(changes), states, files.stream().map(Loans.Item::of).toList(), lenders, BackupMarks.in(changes, new ChangeClock(changes)));
   }
 
   /** All that a cluster at level 1 can list. */
   static HistoryListing ofChanges(List<ChangeFiles> changes) {
-    return new HistoryListing(changes, List.of(), List.of(), List.of());
+    return new HistoryListing(changes, List.of(), List.of(), List.of(), List.of());
   }
 
   byte[] encode() {
-    return new Encoder()
+    Encoder listing = new Encoder()
         .bytes(ChangeFiles.encode(changes))
         .list(states, (out, state) -> state.encode(out))
         .list(stateFiles, (out, file) -> file.encode(out))
-        .list(lenders, (out, lender) -> lender.encode(out))
-        .toBytes();
+        .list(lenders, (out, lender) -> lender.encode(out));
+    if (!backups.isEmpty()) {
+      listing.list(backups, (out, mark) -> mark.encode(out));
+    }
+    return listing.toBytes();
   }
 
   static HistoryListing decode(byte[] reply) {
@@ -54,6 +59,7 @@ record HistoryListing(
         ChangeFiles.decode(in.bytes()),
         in.list(KeptStates.Lent::decode),
         in.list(Loans.Item::decode),
-        in.list(Lenders.Source::decode));
+        in.list(Lenders.Source::decode),
+ in.hasMore() ? in.list(BackupMarks.Mark::decode) : List.of());
   }
 }

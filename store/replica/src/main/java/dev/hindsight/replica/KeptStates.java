@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -408,6 +409,18 @@ final class KeptStates {
         && (states.getFirst().impact == Impact.MINOR
             || takeMoreThan(assuredBytes.getAsLong(), states))) {
       shed(states.removeFirst());
+    }
+  }
+
+  /** Drops the oldest states while a test holds of their own bytes. Call it after {@link #maintain}. */
+  synchronized void shedWhile(LongPredicate tooMany) throws IOException {
+    List<State> states = states();
+    states.sort(Comparator.comparing(state -> state.impact != Impact.MINOR));
+    // The bytes are not counted while half of the disk is free.
+    while (tooMany.test(OWN_BYTES.getOrDefault(folder, 0L)) && !states.isEmpty()) {
+      LOG.warn("The state at version {} gives way to changes that a backup needs", states.getFirst());
+      shed(states.removeFirst());
+      OWN_BYTES.put(folder, ownBytes(states));
     }
   }
 

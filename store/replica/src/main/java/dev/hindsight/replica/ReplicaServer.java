@@ -409,6 +409,10 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
             .thenCompose(_ -> disk.past().take(offer))
             .thenApply(taken -> new Encoder(8).bool(taken).toBytes());
       }
+      case ReplicaRequest.NoteBackup note -> {
+        life.replica().require(note.history());
+        yield disk.past().note(note).thenApply(_ -> NOTHING);
+      }
       case ReplicaRequest.ReadChanges read -> {
         life.replica().require(read.history());
         yield life.replica()

@@ -32,6 +32,7 @@ final class RetainedHistory {
   final KeptStates kept;
   final HistoryBackfill backfill;
   final ImpactSurvey survey;
+  private final ChangeBudget budget;
   private final KeptScrub scrub;
   private final Shard shard;
   private final Executor threads;
@@ -47,7 +48,8 @@ final class RetainedHistory {
       throws IOException {
     this.shard = shard;
     this.threads = threads;
-    changes = new ChangeLog(folder, shard, history, new ChangeBudget(folder.toFile()), threads);
+    budget = new ChangeBudget(folder.toFile());
+    changes = new ChangeLog(folder, shard, history, budget, threads);
     kept = new KeptStates(folder.resolve(KeptStates.FOLDER));
     backfill =
         new HistoryBackfill(
@@ -139,6 +141,12 @@ final class RetainedHistory {
     return new HindsightException(ErrorCode.NOT_READY, "its history is still being copied");
   }
 
+  CompletableFuture<Void> note(ReplicaRequest.NoteBackup note) {
+    return Blocking.run(
+        threads,
+        () -> changes.backups.note(new BackupMarks.Mark(note.backup(), note.through(), 0)));
+  }
+
   CompletableFuture<Void> sealChanges(long through) {
     return Blocking.run(threads, () -> changes.sealThrough(through));
   }
@@ -175,9 +183,10 @@ final class RetainedHistory {
     }
     scrub.schedule.advance(threads);
     try {
-      changes.maintain();
-    } finally {
       kept.maintain();
+      kept.shedWhile(budget::statesMustYield);
+    } finally {
+      changes.maintain();
     }
   }
 

@@ -133,6 +133,18 @@ class KeptStatesTest {
     assertEquals("none", keptAfter(600, folder, 0), "two nodes share that tenth");
   }
 
+  @Test
+  void theOldestStatesGiveWayToUnreadChanges(@TempDir Path nodes) throws IOException {
+    Path folder = nodes.resolve("one/replica/shard-0/kept");
+    segment(folder.resolve("1-1"), "older", 4 * GIB);
+    segment(folder.resolve("2-2"), "old", 4 * GIB);
+    KeptStates kept = new KeptStates(folder);
+    kept.maintain(() -> 20 * GIB, 100 * GIB);
+    kept.shedWhile(bytes -> bytes > 5 * GIB);
+    assertEquals("2", kept.describe());
+    Folders.delete(folder);
+  }
+
   @BeforeAll
   static void makeManifest(@TempDir Path data) {
     try (ShardStore store = ShardStore.open(data);

@@ -68,6 +68,19 @@ class RetainedChangesTest {
     cluster.close();
   }
 
+  @Test
+  void aNewReplicaLearnsHowFarABackupHasCome() {
+    cluster.raiseLevel();
+    VOTERS.forEach(each -> ask(each, 0, new ReplicaRequest.NoteBackup(0, 7, cleared)));
+    cluster.start("d");
+    cluster.amend(new LayoutChange.AddFollower(0, "d"));
+    cluster.content("d");
+    await(
+        () ->
+            HistoryListing.decode(ask("d", 0, new ReplicaRequest.ListHistory(0, 0))).backups().stream()
+                .anyMatch(mark -> mark.backup() == 7 && mark.through() == cleared));
+  }
+
   private byte[] ask(String node, int shard, ReplicaRequest request) {
     return Fiber.await(reader.call(node, Service.REPLICA, request.encode(shard), 30_000));
   }

@@ -5,11 +5,13 @@ import dev.hindsight.cli.client.ChangesAnswer;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +44,15 @@ final class Saver implements AutoCloseable {
   private @Nullable Scrubber scrubber;
   private int roundsSinceOrigin;
 
+  /** Asks for the changes. Once the backup follows, it says so, and replicas keep them longer. */
+  private GatewayClient reader;
+
+  private boolean follows;
+
   /** Of one store, or for null of all. */
   Saver(GatewayClient client, BackupFolder folder, @Nullable String store) {
     this.client = client;
+    reader = client;
     this.folder = folder;
     this.store = store;
   }
@@ -56,6 +64,7 @@ final class Saver implements AutoCloseable {
 
   /** One of many rounds, which leave the verifying to the background. */
   void saveRound() throws IOException {
+    follows = true;
     // After a failure, the cluster may have been upgraded or given other settings.
     int rounds = roundsSinceOrigin;
     roundsSinceOrigin = ROUNDS_AN_ORIGIN;
@@ -81,6 +90,7 @@ final class Saver implements AutoCloseable {
         erasOfOwnCluster();
         folder.note(Origin.of(client));
         writer = new ChainWriter(folder.newest());
+        reader = follows ? client.with(Map.of(ChangeStream.BACKUP, name())) : client;
       }
       addChanges(writer);
       check.accept(writer.chain);
@@ -102,6 +112,12 @@ final class Saver implements AutoCloseable {
       }
       return false;
     }
+  }
+
+  /** The folder's first base tells it from others, wherever it lies and however it grows. */
+  private String name() throws IOException {
+    Backup first = folder.chains().iterator().next().base();
+    return HexFormat.of().toHexDigits(first.millis() << 20 ^ first.version());
   }
 
   private void requireSameStores() throws IOException {
@@ -140,7 +156,7 @@ final class Saver implements AutoCloseable {
     while (true) {
       try (ChangesAnswer stream =
           new ChangesAnswer(
-              client,
+              reader,
               "since",
               chain.head().through(),
               "store",

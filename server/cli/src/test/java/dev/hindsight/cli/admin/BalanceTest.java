@@ -31,7 +31,7 @@ class BalanceTest {
 
   private static NodeReport report(long cpuNanos, int shard, long reads) {
     return new NodeReport(
-        NodeState.READY, "", 1, List.of(), cpuNanos, Map.of(shard, reads), 1000, 0, 0, 0);
+        NodeState.READY, "", 1, List.of(), cpuNanos, Map.of(shard, reads), 1000, 0, 0, 0, 0);
   }
 
   @Test

@@ -31,7 +31,7 @@ class AdminClientTest {
   void aReportIsAwaitedLongerWhenManyNodesAreAskedOverTls(@TempDir Path folder) throws IOException {
     ClusterConfig config = configIn(folder);
     byte[] ready =
-        new NodeReport(NodeState.READY, "", 1, List.of(), 0, Map.of(), 0, 0, 0, 0).encode();
+        new NodeReport(NodeState.READY, "", 1, List.of(), 0, Map.of(), 0, 0, 0, 0, 0).encode();
     Executor late = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
     // The others have no address, and fail at once.
     List<String> asked =

@@ -30,6 +30,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Answers {@code GET /changes}. One serves a gateway. */
 public final class ChangeStream {
+  /** The header by which a following backup names itself. It has saved all through {@code since}. */
+  public static final String BACKUP = "Hindsight-Backup";
+
   private static final List<String> PARAMETERS =
       List.of(
           "since",
@@ -53,11 +56,13 @@ public final class ChangeStream {
 
   private final LedgerClient ledger;
   private final ChangeReplicas replicas;
+  private final FollowingBackups backups;
   private final RecentCommits recent = new RecentCommits();
   private final AtomicBoolean listening = new AtomicBoolean();
 
   public ChangeStream(Network network, LedgerClient ledger) {
     this.ledger = ledger;
+    backups = new FollowingBackups(network);
     replicas = new ChangeReplicas(network, ledger);
   }
 
@@ -78,6 +83,7 @@ public final class ChangeStream {
         Admission.Kind.LIGHT, "GET " + exchange.target(), UploadedFiles.USUAL_TIMEOUT_MILLIS);
 
     Range first = range(call, since, until);
+    backups.hear(exchange.header(BACKUP), first);
     if (waitMillis > 0 && since == first.catalog().version()) {
       call.backend().handover().requireCurrent(first.catalog());
     }

@@ -14,6 +14,7 @@ public interface Fleet {
    * @param votesInLedger whether it is a ledger member that has caught up, whatever its other roles
    *     wait for
    * @param certificateEndSecond since 1970, or 0 if it has no certificate
+   * @param historyPercent how much of their room its changes or rollback states take
    */
   record Member(
       String name,
@@ -23,7 +24,12 @@ public interface Fleet {
       boolean votesInLedger,
       long diskFreeBytes,
       long diskBytes,
-      long certificateEndSecond) {}
+      long certificateEndSecond,
+      int historyPercent) {
+    public Member withHistoryPercent(int percent) {
+      return new Member(name, roles, answers, ready, votesInLedger, diskFreeBytes, diskBytes, certificateEndSecond, percent);
+    }
+  }
 
   /** Asks the nodes that this gateway depends on, and its own. It does not fail. */
   CompletableFuture<List<Member>> ask();

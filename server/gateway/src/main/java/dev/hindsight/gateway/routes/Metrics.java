@@ -161,6 +161,7 @@ public final class Metrics {
     Gauge ready = gauge(registry, "node_ready", "node");
     Gauge free = gauge(registry, "node_disk_free_bytes", "node");
     Gauge size = gauge(registry, "node_disk_size_bytes", "node");
+    Gauge history = gauge(registry, "node_history_fill_ratio", "node");
     Gauge end = gauge(registry, "node_certificate_end_timestamp_seconds", "node");
     Gauge member = gauge(registry, "ledger_member_ready", "node");
     for (Fleet.Member node : nodes) {
@@ -171,6 +172,7 @@ public final class Metrics {
       if (node.diskBytes() > 0) {
         free.labelValues(node.name()).set((double) node.diskFreeBytes());
         size.labelValues(node.name()).set((double) node.diskBytes());
+        history.labelValues(node.name()).set(node.historyPercent() / 100.0);
       }
       if (node.certificateEndSecond() > 0) {
         end.labelValues(node.name()).set((double) node.certificateEndSecond());

@@ -140,6 +140,9 @@ public sealed interface ReplicaRequest {
   /** Asks what is known of the writes before which a replica keeps states. From level 2. */
   record ListMarks(long history) implements ReplicaRequest {}
 
+  /** Says that a following backup has saved the changes through a version. From level 3. */
+  record NoteBackup(long history, long backup, long through) implements ReplicaRequest {}
+
   /** The tags are sent: never reuse one. */
   default byte[] encode(int shard) {
     Encoder out = new Encoder(256).number(shard);
@@ -202,6 +205,8 @@ public sealed interface ReplicaRequest {
           out.number(66).number(history).string(node).number(source).number(epoch);
       case HandOver _ -> out.number(67);
       case ListMarks(long history) -> out.number(68).number(history);
+      case NoteBackup(long history, long backup, long through) ->
+ out.number(69).number(history).fixed(backup).number(through);
       case ReadKept(long history, long reading, long page, long version, long lastCommit) ->
           out.number(30)
               .number(history)
@@ -243,6 +248,7 @@ public sealed interface ReplicaRequest {
       case 66 -> new OfferHistory(in.number(), in.string(), in.natural(), in.number());
       case 67 -> new HandOver();
       case 68 -> new ListMarks(in.number());
+      case 69 -> new NoteBackup(in.number(), in.fixed(), in.number());
       default -> throw Decoder.malformed("unknown request to a replica");
     };
   }

@@ -332,7 +332,7 @@ final class SmallCluster implements AutoCloseable {
                   hubIsReady,
                   1,
                   2,
-                  Integer.MAX_VALUE)));
+                  Integer.MAX_VALUE, 0)));
     }
 
     @Override
