@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  * One way to write a date that is not in order as written. Applied to a name from {@link
  * NameWords}, it puts the largest units first.
  *
- * @param pattern has the groups y, m, d and t, for what else moves behind the date. Of those, d and t
- *     may be empty.
+ * @param pattern has the groups y, m, d and t, for what else moves behind the date. Of those, d and
+ *     t may be empty.
  */
 record DateForm(Pattern pattern) implements UnaryOperator<String> {
   private static final String SIGN = "[-._, " + NAMED + "]";

@@ -53,8 +53,7 @@ final class NameDates {
 
   /** Empty if none of the forms fits. */
   private Optional<List<UnaryOperator<String>>> read(
-      List<DateForm> forms,
-      Function<List<Date>, Verdict> judge) {
+      List<DateForm> forms, Function<List<Date>, Verdict> judge) {
     List<Long> fits = forms.stream().map(form -> form.fit(names)).toList();
     long best = Collections.max(fits);
     if (best == 0) {
@@ -99,8 +98,7 @@ final class NameDates {
     return dates.stream().allMatch(Date::isNamed)
         ? Verdict.DATES
         : Verdict.of(
-            haveNoGaps(sorted(dates, DateForm.PERIOD)),
-            !haveNoGaps(sorted(dates, name -> name)));
+            haveNoGaps(sorted(dates, DateForm.PERIOD)), !haveNoGaps(sorted(dates, name -> name)));
   }
 
   /** The year may come first, but the years of a series differ less than its days. */

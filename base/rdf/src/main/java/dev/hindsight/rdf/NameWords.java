@@ -46,7 +46,9 @@ public final class NameWords {
     };
   }
 
-  /** Like {@link #of}, but any words may be a date's if the names have several months among them. */
+  /**
+   * Like {@link #of}, but any words may be a date's if the names have several months among them.
+   */
   public static UnaryOperator<String> ofAllMonths(List<String> names) {
     return names.stream().flatMap(NameWords::months).distinct().count() > 1 && !areCodes(names)
         ? name -> inNumbers(Syntax.stemOf(name))
@@ -60,7 +62,9 @@ public final class NameWords {
   }
 
   private static String inNumbers(String stem) {
-    return HALF_DAY.matcher(words(stem).replaceAll(NameWords::ofWord)).replaceAll(NameWords::ofTime);
+    return HALF_DAY
+        .matcher(words(stem).replaceAll(NameWords::ofWord))
+        .replaceAll(NameWords::ofTime);
   }
 
   private static Matcher words(String name) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.commons.lang3.StringUtils;
 
@@ -20,14 +21,17 @@ final class YearlessDates {
   /** Two numbers, or a month's name with or without a day. */
   private static final Pattern PAIR =
       Pattern.compile(
-          "(?!%1$s)(?<a>\\d\\d|\\d(?=[-._ ]+\\d\\d%2$s))(?<named>%2$s?)(?:(?<gap>[-._ /]*)(?<b>\\d\\d|(?<=%2$s.?)\\d)(?<last>%2$s?)|(?<=%2$s))"
+          "(?!%1$s)(?<a>\\d\\d|\\d(?=[-._ ]+\\d))(?<named>%2$s?)(?:(?<gap>[-._ /]*)(?<b>\\d\\d|(?<!\\d)\\d)(?<last>%2$s?)|(?<=%2$s))"
               .formatted(NameWords.YEAR.pattern(), NAMED));
 
-  /** What follows a year is a month, and what follows a date is a time. */
-  private static final Pattern AFTER_A_DATE =
-      Pattern.compile(
-          "(?s).*(?:(?<!\\d)%s\\P{Alnum}*|(?:%s|\\d\\d[-._]\\d\\d|\\d{6})[^/\\d]*)"
-              .formatted(NameWords.YEAR.pattern(), NAMED));
+  private static final Pattern ENDS_IN_A_YEAR =
+      Pattern.compile("(?s).*(?<!\\d)" + NameWords.YEAR.pattern() + "\\P{Alnum}*");
+
+  /** What follows is a time. */
+  private static final Pattern ENDS_IN_A_DATE =
+      Pattern.compile("(?s).*(?:" + NAMED + "|\\d\\d[-._]\\d\\d|\\d{6})[^/\\d]*");
+
+  private static final Pattern THROUGH_A_NUMBER = Pattern.compile("(?s)(\\D*\\d*).*");
 
   private record Pair(int first, int second, MatchResult match) {
     boolean namesFirst() {
@@ -42,6 +46,10 @@ final class YearlessDates {
       return StringUtils.defaultString(match.group("gap"));
     }
 
+    boolean isPadded() {
+      return match.group("a").length() == 2 && StringUtils.length(match.group("b")) == 2;
+    }
+
     /** Its day of the year, or -1. */
     int day(boolean monthFirst) {
       int month = monthFirst ? first : second;
@@ -53,7 +61,9 @@ final class YearlessDates {
 
   private YearlessDates() {}
 
-  /** Whether names from {@link NameWords} have another order, if they first differ in such dates. */
+  /**
+   * Whether names from {@link NameWords} have another order, if they first differ in such dates.
+   */
   static boolean mayReorder(List<String> names) {
     String before =
         StringUtils.stripEnd(
@@ -67,22 +77,34 @@ final class YearlessDates {
             .toList();
     // One file, such as the first, may have no date.
     if (pairs.size() < Math.max(2, names.size() - 1)) {
-      return false;
+      return mayReorderAPart(names, before.length());
     }
     Pair one = pairs.getFirst();
-    if (!one.namesSecond() && AFTER_A_DATE.matcher(before).matches()) {
-      return false;
-    }
+    boolean timed = !one.namesSecond() && ENDS_IN_A_DATE.matcher(before).matches();
+    boolean inOrder =
+        ENDS_IN_A_YEAR.matcher(before).matches()
+            && pairs.stream().allMatch(pair -> pair.day(true) >= 0);
     boolean named = one.namesFirst() || one.namesSecond();
-    if (!named && (countUp(pairs) || mayBeVersions(pairs, before))) {
+    if (timed || inOrder || (!named && (countUp(pairs) || mayBeVersions(pairs, before)))) {
       return false;
     }
-    // Four digits in a row are a counter, unless they lie closer as dates.
+    // With no gap or no padding they are counters, unless they lie closer as dates.
     int most =
-        named || !one.gap().isEmpty()
+        named || pairs.stream().allMatch(pair -> !pair.gap().isEmpty() && pair.isPadded())
             ? YEAR
             : (pairs.getLast().first - one.first) * MONTH + pairs.getLast().second - one.second;
     return reorder(pairs, true, most) || reorder(pairs, false, most);
+  }
+
+  /** The dates may follow something else that differs, such as a year or a site. */
+  private static boolean mayReorderAPart(List<String> names, int shared) {
+    return names.stream()
+        .collect(
+            Collectors.groupingBy(
+                name -> THROUGH_A_NUMBER.matcher(name.substring(shared)).replaceFirst("$1")))
+        .values()
+        .stream()
+        .anyMatch(part -> part.size() > 1 && part.size() < names.size() && mayReorder(part));
   }
 
   private static Pair pair(Matcher match) {
@@ -109,7 +131,8 @@ final class YearlessDates {
   private static boolean mayBeVersions(List<Pair> pairs, String before) {
     String gap = pairs.getFirst().gap();
     return (!gap.isEmpty() && before.matches("(?s).*\\d" + Pattern.quote(gap)))
-        || (gap.equals(".") && pairs.stream().allMatch(pair -> pair.first > 9 && pair.second > 9));
+        || (gap.equals(".")
+            && pairs.stream().noneMatch(pair -> pair.match.group().matches("0\\d.*|.*\\.0\\d")));
   }
 
   /** As dates, a series begins after its longest pause, if that is a season or more. */

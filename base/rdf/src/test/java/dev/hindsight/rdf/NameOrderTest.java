@@ -158,6 +158,10 @@ class NameOrderTest {
         "p_30-01_0900; p_02-02_0900",
         "site1_01-05; site1_02-03",
         "1230; 0102",
+        "27-4; 2-5",
+        "12-26; 1-4",
+        "2025/26-11; 2025/02-12",
+        "2025_30-12; 2026_15-01; 2026_02-02",
         "v12.6.2025; v12.7.2025; v13.1.2025",
         "release-12_6_2025; release-13_1_2025",
         "06-15_2024; 06-10_2025",
@@ -247,8 +251,18 @@ class NameOrderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "dd-MM-yy", "MM-dd-yy", "d.M.yy_", "ddMMyy", "ddMMMyy", "dd-MM", "MM-dd", "MMdd", "ddMM",
-        "ddMMM", "MMM-dd", "ddMMM'T'"
+        "dd-MM-yy",
+        "MM-dd-yy",
+        "d.M.yy_",
+        "ddMMyy",
+        "ddMMMyy",
+        "dd-MM",
+        "MM-dd",
+        "MMdd",
+        "ddMM",
+        "ddMMM",
+        "MMM-dd",
+        "ddMMM'T'"
       })
   void datesWithoutAWholeYearHaveTheirOrderOrNone(String date) {
     assertTrue(refusalsOfRandomSeries(date) > 0);

@@ -149,6 +149,6 @@ final class HealthRelay implements Network.Handler {
         in.number(),
         in.number(),
         in.number(),
- 0);
+        0);
   }
 }

@@ -103,7 +103,7 @@ record KnownNodes(
         report.diskFreeBytes(),
         report.diskBytes(),
         report.certificateEndSecond(),
- report.historyPercent());
+        report.historyPercent());
   }
 
   @Override

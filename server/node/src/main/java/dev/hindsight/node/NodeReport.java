@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
  * @param reads how often queries have opened each shard in this life
  * @param ageNanos how long this life has been
  * @param certificateEndSecond since 1970, for the one that ends first; 0 if it has none
- * @param historyPercent see {@link dev.hindsight.replica.HistoryFill}. It is 0 below level 3, and 0 is not sent
+ * @param historyPercent see {@link dev.hindsight.replica.HistoryFill}. It is 0 below level 3, and 0
+ *     is not sent
  */
 public record NodeReport(
     NodeState state,
@@ -31,7 +32,7 @@ public record NodeReport(
     long diskFreeBytes,
     long diskBytes,
     long certificateEndSecond,
- int historyPercent) {
+    int historyPercent) {
   public static final NodeReport UNREACHABLE =
       new NodeReport(NodeState.UNREACHABLE, "", 0, List.of(), 0, Map.of(), 0, 0, 0, 0, 0);
 
@@ -41,17 +42,20 @@ public record NodeReport(
   }
 
   public byte[] encode() {
-    Encoder report = new Encoder()
-        .string(state.name())
-        .string(waitingFor)
-        .fixed(life)
-        .list(readyShards, (out, shard) -> out.number(shard))
-        .number(cpuNanos)
-        .list(reads.entrySet(), (out, entry) -> out.number(entry.getKey()).number(entry.getValue()))
-        .number(ageNanos)
-        .number(diskFreeBytes)
-        .number(diskBytes)
-        .number(certificateEndSecond);
+    Encoder report =
+        new Encoder()
+            .string(state.name())
+            .string(waitingFor)
+            .fixed(life)
+            .list(readyShards, (out, shard) -> out.number(shard))
+            .number(cpuNanos)
+            .list(
+                reads.entrySet(),
+                (out, entry) -> out.number(entry.getKey()).number(entry.getValue()))
+            .number(ageNanos)
+            .number(diskFreeBytes)
+            .number(diskBytes)
+            .number(certificateEndSecond);
     return (historyPercent == 0 ? report : report.number(historyPercent)).toBytes();
   }
 
@@ -78,6 +82,6 @@ public record NodeReport(
         in.number(),
         in.number(),
         in.number(),
- in.hasMore() ? in.natural() : 0);
+        in.hasMore() ? in.natural() : 0);
   }
 }

@@ -37,7 +37,8 @@ class KnownNodesTest {
                         false,
                         0,
                         0,
-                        0, 0))
+                        0,
+                        0))
             .toList();
 
     assertEquals(

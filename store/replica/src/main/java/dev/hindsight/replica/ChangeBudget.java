@@ -43,7 +43,9 @@ final class ChangeBudget implements AutoCloseable {
     }
   }
 
-  /** A shard's bytes: of changes, of those that a backup has yet to read, and of rollback states. */
+  /**
+   * A shard's bytes: of changes, of those that a backup has yet to read, and of rollback states.
+   */
   private record Use(long changes, long unread, long states) {
     static final Use NONE = new Use(0, 0, 0);
 

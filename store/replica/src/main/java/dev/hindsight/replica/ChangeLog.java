@@ -324,7 +324,8 @@ final class ChangeLog implements AutoCloseable {
     long bytes = bytes();
     return more == 0
         || bytes + more <= budget.allowance(bytes) / 16 * 15
-        || (version > backedUp && unreadBytes(backedUp) + more <= budget.unreadAllowance() / 16 * 15);
+        || (version > backedUp
+            && unreadBytes(backedUp) + more <= budget.unreadAllowance() / 16 * 15);
   }
 
   /** As of the last {@link #bytes}. */
@@ -421,7 +422,10 @@ final class ChangeLog implements AutoCloseable {
       }
       if (through > backedUp) {
         unread -= freed;
-        LOG.warn("The changes through version {} leave {} before a backup has read them", through, folder);
+        LOG.warn(
+            "The changes through version {} leave {} before a backup has read them",
+            through,
+            folder);
       }
     }
   }

@@ -33,7 +33,11 @@ record HistoryListing(
             ? new KeptStates(folder.path().resolve(KeptStates.FOLDER)).lend(files)
             : List.of();
     return new HistoryListing(
-        ChangeFiles.list(changes), states, files.stream().map(Loans.Item::of).toList(), lenders, BackupMarks.in(changes, new ChangeClock(changes)));
+        ChangeFiles.list(changes),
+        states,
+        files.stream().map(Loans.Item::of).toList(),
+        lenders,
+        BackupMarks.in(changes, new ChangeClock(changes)));
   }
 
   /** All that a cluster at level 1 can list. */
@@ -42,11 +46,12 @@ record HistoryListing(
   }
 
   byte[] encode() {
-    Encoder listing = new Encoder()
-        .bytes(ChangeFiles.encode(changes))
-        .list(states, (out, state) -> state.encode(out))
-        .list(stateFiles, (out, file) -> file.encode(out))
-        .list(lenders, (out, lender) -> lender.encode(out));
+    Encoder listing =
+        new Encoder()
+            .bytes(ChangeFiles.encode(changes))
+            .list(states, (out, state) -> state.encode(out))
+            .list(stateFiles, (out, file) -> file.encode(out))
+            .list(lenders, (out, lender) -> lender.encode(out));
     if (!backups.isEmpty()) {
       listing.list(backups, (out, mark) -> mark.encode(out));
     }
@@ -60,6 +65,6 @@ record HistoryListing(
         in.list(KeptStates.Lent::decode),
         in.list(Loans.Item::decode),
         in.list(Lenders.Source::decode),
- in.hasMore() ? in.list(BackupMarks.Mark::decode) : List.of());
+        in.hasMore() ? in.list(BackupMarks.Mark::decode) : List.of());
   }
 }

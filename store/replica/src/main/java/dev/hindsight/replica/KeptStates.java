@@ -412,13 +412,16 @@ final class KeptStates {
     }
   }
 
-  /** Drops the oldest states while a test holds of their own bytes. Call it after {@link #maintain}. */
+  /**
+   * Drops the oldest states while a test holds of their own bytes. Call it after {@link #maintain}.
+   */
   synchronized void shedWhile(LongPredicate tooMany) throws IOException {
     List<State> states = states();
     states.sort(Comparator.comparing(state -> state.impact != Impact.MINOR));
     // The bytes are not counted while half of the disk is free.
     while (tooMany.test(OWN_BYTES.getOrDefault(folder, 0L)) && !states.isEmpty()) {
-      LOG.warn("The state at version {} gives way to changes that a backup needs", states.getFirst());
+      LOG.warn(
+          "The state at version {} gives way to changes that a backup needs", states.getFirst());
       shed(states.removeFirst());
       OWN_BYTES.put(folder, ownBytes(states));
     }

@@ -77,7 +77,9 @@ class RetainedChangesTest {
     cluster.content("d");
     await(
         () ->
-            HistoryListing.decode(ask("d", 0, new ReplicaRequest.ListHistory(0, 0))).backups().stream()
+            HistoryListing.decode(ask("d", 0, new ReplicaRequest.ListHistory(0, 0)))
+                .backups()
+                .stream()
                 .anyMatch(mark -> mark.backup() == 7 && mark.through() == cleared));
   }
 

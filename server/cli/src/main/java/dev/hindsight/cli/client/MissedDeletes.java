@@ -28,7 +28,9 @@ final class MissedDeletes {
     return lastUnrecorded;
   }
 
-  /** Gives those of a write's deletions that some later ones would have made, had they found them. */
+  /**
+   * Gives those of a write's deletions that some later ones would have made, had they found them.
+   */
   void give(
       String from,
       long version,

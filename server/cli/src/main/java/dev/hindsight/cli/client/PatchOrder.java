@@ -55,7 +55,8 @@ final class PatchOrder {
 
   /** The runs of paths that start alike, after what all of them share. */
   private static List<List<Path>> runs(List<Path> patches, Pattern start) {
-    UnaryOperator<String> words = NameWords.ofAllMonths(patches.stream().map(Path::toString).toList());
+    UnaryOperator<String> words =
+        NameWords.ofAllMonths(patches.stream().map(Path::toString).toList());
     int shared =
         StringUtils.stripEnd(
                 StringUtils.getCommonPrefix(

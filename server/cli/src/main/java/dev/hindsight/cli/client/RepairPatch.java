@@ -182,7 +182,8 @@ final class RepairPatch {
             .filter(header -> header.kind() == Kind.REPLAYED || header.kind() == Kind.AMENDED)
             .mapToLong(header -> VersionSpan.parse(header.value()).after())
             .reduce(undone, Math::min);
-    StandingWrites standing = new StandingWrites(later.all, past.repairsOf(of, first).headers, bad, way);
+    StandingWrites standing =
+        new StandingWrites(later.all, past.repairsOf(of, first).headers, bad, way);
     lastAmended = Math.max(lastAmended, standing.lastAmended());
     if (undone == bad) {
       ownUndeletes.check(of, standing);

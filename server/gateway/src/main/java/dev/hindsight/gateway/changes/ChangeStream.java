@@ -30,7 +30,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Answers {@code GET /changes}. One serves a gateway. */
 public final class ChangeStream {
-  /** The header by which a following backup names itself. It has saved all through {@code since}. */
+  /**
+   * The header by which a following backup names itself. It has saved all through {@code since}.
+   */
   public static final String BACKUP = "Hindsight-Backup";
 
   private static final List<String> PARAMETERS =

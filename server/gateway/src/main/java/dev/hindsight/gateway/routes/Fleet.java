@@ -27,7 +27,16 @@ public interface Fleet {
       long certificateEndSecond,
       int historyPercent) {
     public Member withHistoryPercent(int percent) {
-      return new Member(name, roles, answers, ready, votesInLedger, diskFreeBytes, diskBytes, certificateEndSecond, percent);
+      return new Member(
+          name,
+          roles,
+          answers,
+          ready,
+          votesInLedger,
+          diskFreeBytes,
+          diskBytes,
+          certificateEndSecond,
+          percent);
     }
   }
 

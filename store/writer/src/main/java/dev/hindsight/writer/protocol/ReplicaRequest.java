@@ -206,7 +206,7 @@ public sealed interface ReplicaRequest {
       case HandOver _ -> out.number(67);
       case ListMarks(long history) -> out.number(68).number(history);
       case NoteBackup(long history, long backup, long through) ->
- out.number(69).number(history).fixed(backup).number(through);
+          out.number(69).number(history).fixed(backup).number(through);
       case ReadKept(long history, long reading, long page, long version, long lastCommit) ->
           out.number(30)
               .number(history)

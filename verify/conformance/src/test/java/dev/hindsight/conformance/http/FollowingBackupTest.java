@@ -29,7 +29,8 @@ class FollowingBackupTest extends OnTwoClusters {
     save();
     assertEquals(List.of(), marks(), "a single run may never come again");
     follow(primary, "backup");
-    SmallCluster.await(() -> marks().stream().filter(name -> name.endsWith("-" + version)).count() >= 2);
+    SmallCluster.await(
+        () -> marks().stream().filter(name -> name.endsWith("-" + version)).count() >= 2);
   }
 
   @Test

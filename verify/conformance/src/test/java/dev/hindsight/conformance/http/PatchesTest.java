@@ -249,7 +249,14 @@ class PatchesTest extends OnSmallCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"n1:2, csv", "n1:2, tsv", "n1:2, ttl", "n1:2, nt", "hex-613a62, tsv", "hex-613a62, nt"})
+  @CsvSource({
+    "n1:2, csv",
+    "n1:2, tsv",
+    "n1:2, ttl",
+    "n1:2, nt",
+    "hex-613a62, tsv",
+    "hex-613a62, nt"
+  })
   void theLabelThatAnyAnswerGivesNamesItsNode(String stored, String format) {
     client.send("POST", "/load", TYPE, "A <_:%s> <urn:p> \"v\" .\n".formatted(stored)).ok();
     String all = format.endsWith("sv") ? "SELECT ?s { ?s ?p ?o }" : "CONSTRUCT WHERE { ?s ?p ?o }";

@@ -332,7 +332,8 @@ final class SmallCluster implements AutoCloseable {
                   hubIsReady,
                   1,
                   2,
-                  Integer.MAX_VALUE, 0)));
+                  Integer.MAX_VALUE,
+                  0)));
     }
 
     @Override

@@ -171,10 +171,15 @@ class UndoModelTest extends OnTwoClusters {
   /** Does as the refusals say. Then no misused undelete may keep a quad of the bad write. */
   private void undoDependents(Write bad, String option) throws IOException {
     for (Matcher refusal;
-        (refusal = FIRST.matcher(Shell.run("changes", option, bad.version, "--url", primary.url()).error())).find(); ) {
+        (refusal =
+                FIRST.matcher(
+                    Shell.run("changes", option, bad.version, "--url", primary.url()).error()))
+            .find(); ) {
       long version = Long.parseLong(refusal.group(1));
       assertTrue(misused.containsKey(version), refusal.group());
-      run(UndoRunbookTest.WAYS.get(1), standing.stream().filter(write -> write.version == version).findAny().orElseThrow());
+      run(
+          UndoRunbookTest.WAYS.get(1),
+          standing.stream().filter(write -> write.version == version).findAny().orElseThrow());
     }
     for (Write write : standing) {
       assertTrue(
