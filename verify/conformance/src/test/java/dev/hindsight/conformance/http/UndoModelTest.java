@@ -170,11 +170,12 @@ class UndoModelTest extends OnTwoClusters {
 
   /** Does as the refusals say. Then no misused undelete may keep a quad of the bad write. */
   private void undoDependents(Write bad, String option) throws IOException {
-    for (Matcher refusal;
-        (refusal =
-                FIRST.matcher(
-                    Shell.run("changes", option, bad.version, "--url", primary.url()).error()))
-            .find(); ) {
+    while (true) {
+      Matcher refusal =
+          FIRST.matcher(Shell.run("changes", option, bad.version, "--url", primary.url()).error());
+      if (!refusal.find()) {
+        break;
+      }
       long version = Long.parseLong(refusal.group(1));
       assertTrue(misused.containsKey(version), refusal.group());
       run(
