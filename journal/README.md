@@ -125,6 +125,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Refusing a request that was let in](late-refusals.md) | Every wait counts, and a request that cannot end in time gets 429. |
 | [Overload that waits in the client](full-pools.md) | A short queue is shed too if its clients have no connection to spare. |
 | [When to shed](shedding.md) | A queue is shed only if it does not drain, and waiting for a snapshot is no backlog. |
+| [A pace for admitted work](pace.md) | A request that was let in goes first while it is behind the pace that ends it in time. |
 | [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |
 | [Held loops](held-loops.md) | A watch finds code that holds an event loop, and cursors give way. |
 | [Transport](transport.md) | Each event loop has its own connection to each peer, over Unix sockets on one machine. |

@@ -40,6 +40,10 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Fixed
 
+- [A query that was let in starved once it had computed for half a second](admitted-query-starves-past-half-a-second.md)
+- [A client's look-ups were refused while one of its scans was late](look-ups-refused-for-a-late-scan.md)
+- [An idle gateway refused its only client](lone-client-refused.md)
+- [Requests that came during a stall were refused after it](refused-after-a-stall.md)
 - [A write was acknowledged because its replicas had passed its version](ack-by-a-later-commit.md)
 - [`add-gateway` from an older folder chose a port that was in use](add-gateway-from-older-folder-takes-a-used-port.md)
 - [`add-node` from an older folder took the name of a node that served](add-node-from-older-folder-evicts-a-node.md)

@@ -53,4 +53,4 @@ The fix brought two bugs, which a reading found and which are in no release:
 
 - A starved cluster refuses more. The whole seed answered 32,159 queries, against 37,149.
 - A new gateway refuses a burst beyond about 330 requests for each loop, or fewer with a short timeout.
-- A gateway that is short of CPU refuses a client's light queries while its modest ones are late.
+- A gateway that was short of CPU refused a client's light queries while its modest ones were late. That was [mended later](look-ups-refused-for-a-late-scan.md).

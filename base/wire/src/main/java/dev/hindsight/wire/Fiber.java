@@ -90,14 +90,7 @@ public final class Fiber extends Continuation {
   long endedBefore;
   long slowEndedBefore;
 
-  /** From when it is overdue, and until it has computed for how long. */
-  private long dueNanos;
-
-  private long modestNanos;
-
-  /** After this it is late, if it has stood in the queue for long. */
-  private long lateNanos;
-
+  Pace pace = Pace.NONE;
   private @Nullable Lateness lateIn;
 
   private boolean isLong;
@@ -157,8 +150,7 @@ public final class Fiber extends Continuation {
             caller.loop,
             () -> {
               join(share);
-              requireNonNull(current())
-                  .dueAt(caller.lateNanos, caller.dueNanos, caller.modestNanos);
+              requireNonNull(current()).pace = caller.pace;
               try {
                 return work.get();
               } finally {
@@ -182,37 +174,31 @@ public final class Fiber extends Continuation {
     }
   }
 
-  /**
-   * Says how much time the calling fiber has. It is modest until it has computed for a sixteenth of
-   * that or half a second, so an endless fiber takes little from the light ones. A modest one that
-   * has stood in the queue for long is late after a sixteenth of its time: see {@link Lateness}.
-   * After a quarter it is overdue, and goes before other slow work.
-   */
+  /** Says how much time the calling fiber has, which sets its {@link Pace}. */
   public static void endWithin(long nanos) {
+    endWithin(nanos, nanos);
+  }
+
+  /** Sets the pace of one of many steps, which has less patience than its request has time. */
+  public static void endWithin(long nanos, long patienceNanos) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      long now = System.nanoTime();
-      fiber.dueAt(now + nanos / 16, now + nanos / 4, Math.min(LONG_NANOS, nanos / 16));
+      fiber.pace = new Pace(System.nanoTime(), nanos, patienceNanos, Pace.guessedNanos(nanos));
     }
   }
 
-  private void dueAt(long late, long overdue, long mostWorkNanos) {
-    lateNanos = late;
-    dueNanos = overdue;
-    modestNanos = mostWorkNanos;
-  }
-
-  boolean hasDeadline() {
-    return modestNanos > 0;
+  /** Replaces the work that the calling fiber's {@link Pace} promises it in all. */
+  public static void promise(long workNanos) {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.pace = fiber.pace.promising(workNanos);
+    }
   }
 
   /** Keeps its share's count of late fibers. */
   private void countIfLate(long now) {
     boolean late =
         queuedNanos > LoopBacklog.TELLING_WAIT_NANOS
-            && hasDeadline()
-            && now - lateNanos > 0
             && !isDone()
-            && usedNanos + elsewhereNanos < modestNanos;
+            && pace.isLate(usedNanos + elsewhereNanos, now);
     if (late) {
       boolean wasLate = lateIn != null;
       lateIn = requireNonNullElse(lateIn, share.lateness);
@@ -224,9 +210,7 @@ public final class Fiber extends Continuation {
   }
 
   boolean isOverdue(long now) {
-    return level() >= RunQueue.SLOW
-        && usedNanos + elsewhereNanos < modestNanos
-        && now - dueNanos > 0;
+    return level() >= RunQueue.SLOW && pace.isOverdue(usedNanos + elsewhereNanos, now);
   }
 
   /**

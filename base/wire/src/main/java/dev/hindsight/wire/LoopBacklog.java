@@ -170,7 +170,7 @@ public final class LoopBacklog {
   /** Hears that a fiber has ended, and for how long it held the loop while it counted here. */
   void learn(Fiber fiber, long heldNanos) {
     partOf(fiber.share).learn(heldNanos, fiber.usedNanos);
-    ended += fiber.hasDeadline() ? 1 : 0;
+    ended += fiber.pace.hasDeadline() ? 1 : 0;
   }
 
   /** Counts one that will be ready soon. */

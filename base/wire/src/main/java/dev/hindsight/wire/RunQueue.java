@@ -35,8 +35,8 @@ import java.util.stream.Stream;
  * none idle, long fibers rest, the more so the busier the loop is with light ones.
  *
  * <p>On a starved loop the lower levels get next to nothing, and a request that was let in must
- * still end in time. So a modest fiber that is {@linkplain Fiber#endWithin overdue} leaves them for
- * a line that has as much time as the first level.
+ * still end in time. So a fiber that is behind its {@link Pace} leaves them for a line that has as
+ * much time as the first level, and in which a share's earliest deadline goes first.
  *
  * <p>Only the loop's thread may call, unless a method says otherwise.
  */
@@ -260,7 +260,12 @@ public final class RunQueue {
       fiber.endedBefore = share.light.ended;
       fiber.slowEndedBefore = share.slow.ended;
     }
-    fiber.lineNanos = level == LONG ? fiber.readyNanos : fiber.bornNanos;
+    fiber.lineNanos =
+        switch (level) {
+          case LONG -> fiber.readyNanos;
+          case OVERDUE -> fiber.pace.deadlineNanos();
+          default -> fiber.bornNanos;
+        };
     if (fiber.earnedLevel() < LONG) {
       backlogOf(fiber).add(fiber);
     }

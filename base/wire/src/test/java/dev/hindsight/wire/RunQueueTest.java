@@ -108,8 +108,9 @@ class RunQueueTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, true", "200, false"})
-  void anOverdueFiberGoesFirstWhileItIsModest(int usedMillis, boolean goesFirst) {
+  @CsvSource({"0, 0, true", "200, 0, false", "200, 5000, true", "1000, 1000, false"})
+  void anOverdueFiberGoesFirstWhileItIsOwedWork(
+      int usedMillis, int promisedMillis, boolean goesFirst) {
     AtomicInteger others = new AtomicInteger();
     AtomicInteger overdue = new AtomicInteger();
     Share share = new Share(new CpuAccount());
@@ -119,6 +120,7 @@ class RunQueueTest {
                 () -> {
                   Fiber.join(share);
                   Fiber.endWithin(2400 * MILLI);
+                  Fiber.promise(promisedMillis * MILLI);
                   Fiber.charge(usedMillis * MILLI);
                   Fiber.sleepNanos(601 * MILLI);
                   compute(share, 10, others, () -> overdue.get() < 50);

@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Runs the fragments that gateways send, on the shards of this node. */
@@ -123,7 +124,7 @@ public final class FragmentService implements Network.Handler {
     Fiber.start(
         loop,
         () -> {
-          Fiber.endWithin(entry.lateNanos);
+          Fiber.endWithin(TimeUnit.MILLISECONDS.toNanos(header.millisLeft()), entry.lateNanos);
           if (header.longClient() != 0) {
             Fiber.join(RunQueue.of(loop).shareOf(header.longClient()));
             Fiber.becomeLong();

@@ -146,11 +146,11 @@ final class Gate {
   }
 
   /**
-   * The same for a newcomer that is too old for a quick refusal, so it may use all of its time. The
-   * queue is still bounded.
+   * Judges a newcomer that is too old for a quick refusal. It is refused only to bound the queue.
+   * The few that a stall has left there seem slow by their wait, and soon end.
    */
   void judgeOld(Outlook outlook, long leftNanos) {
-    if ((outlook.ahead >= TELLING && outlook.waitNanos > leftNanos) || isTooLong(outlook)) {
+    if (outlook.ahead >= MANY && outlook.waitNanos > Math.min(leftNanos, LONGEST_NANOS)) {
       throw refusal;
     }
   }

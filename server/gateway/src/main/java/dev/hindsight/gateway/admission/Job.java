@@ -260,7 +260,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   final void judgeAsSlow() {
     boolean first = !judgedAsSlow;
     judgedAsSlow = true;
-    if (first && kind != null && isRefusable() && !isAnswering()) {
+    if (first && kind != null && !resources.hasOneInHand() && isRefusable() && !isAnswering()) {
       try {
         resources.judgeSlow(shareOf(kind), leftNanos(), System.nanoTime());
       } catch (Refusal refusal) {

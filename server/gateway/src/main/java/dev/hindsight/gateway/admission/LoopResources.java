@@ -48,6 +48,8 @@ final class LoopResources {
   private final Map<String, Permits> stores = new HashMap<>();
   private final LinkedHashMap<Object, Seat> seats = new LinkedHashMap<>(16, 0.75f, true);
 
+  private int inHand;
+
   LoopResources(EventExecutor loop, Clients clients) {
     this.loop = loop;
     this.clients = clients;
@@ -75,12 +77,7 @@ final class LoopResources {
 
   /** Refuses a request that would wait too long for the loop's light work and its snapshot. */
   void judge(Share share, long snapshotNanos, long leftNanos, long now) {
-    RunQueue queue = RunQueue.of(loop);
-    cpu.judge(
-        outlook(queue.light(), share, snapshotNanos, now),
-        queue.isBehind(share, now),
-        leftNanos,
-        now);
+    cpu.judge(outlook(RunQueue.of(loop).light(), share, snapshotNanos, now), false, leftNanos, now);
   }
 
   /** The same for one that was read too late for a quick refusal. */
@@ -95,7 +92,11 @@ final class LoopResources {
     boolean starved =
         (double) backlog.waitByEldest(share, now)
             > Admission.WAIT_SHARE * (double) Math.max(0, leftNanos);
-    slow.judge(outlook(backlog, share, 0, now), starved, leftNanos, now);
+    slow.judge(
+        outlook(backlog, share, 0, now),
+        starved || RunQueue.of(loop).isBehind(share, now),
+        leftNanos,
+        now);
   }
 
   private static Gate.Outlook outlook(LoopBacklog of, Share share, long delayNanos, long now) {
@@ -105,7 +106,16 @@ final class LoopResources {
 
   void count(Admission.Kind kind, boolean waiting, int more) {
     int at = 2 * kind.ordinal() + (waiting ? 1 : 0);
+    inHand += more;
     counts.setRelease(at, counts.getPlain(at) + more);
+  }
+
+  /**
+   * Whether the request that asks is the loop's only one. What the loop has lately met then says
+   * nothing of its wait, since that work has ended.
+   */
+  boolean hasOneInHand() {
+    return inHand == 1;
   }
 
   int counted(Admission.Kind kind, boolean waiting) {

@@ -147,7 +147,7 @@ public final class QueryRuns {
   private boolean becomeHeavy(Timing own, boolean mayWait) {
     long workNanos = own.meter.leftNanos(own.usedNanos());
     long leftNanos = job.leftNanos();
-    double speed = heavySpeed();
+    double speed = resources.hasOneInHand() ? Math.min(1, job.cores()) : heavySpeed();
     Permit permit;
     try {
       permit =
@@ -172,6 +172,7 @@ public final class QueryRuns {
       // It would be overdue at once, and go before those that are nearer their deadlines.
       Fiber.endWithin(job.leftNanos());
     }
+    Fiber.promise(own.beforeNanos + own.meter.promisedNanos(job.allowedNanos()));
     Fiber.becomeLong();
     return queues;
   }

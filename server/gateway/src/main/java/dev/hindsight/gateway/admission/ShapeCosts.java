@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import dev.hindsight.wire.Pace;
 import dev.hindsight.wire.RunQueue;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -119,6 +120,20 @@ final class ShapeCosts {
     long leftNanos(long usedNanos) {
       long allNanos = isKnown() ? cost().heavyNanos : Math.max(predictedNanos, GUESSED_NANOS);
       return Math.max(allNanos - usedNanos, usedNanos - allNanos) + QUICK_NANOS;
+    }
+
+    /**
+     * The work that a heavy run is promised once it is let in. Runs of a shape differ, so that is
+     * twice what earlier ones needed. A shape that has had the promise of an unknown one, and did
+     * not end, gets none.
+     */
+    long promisedNanos(long allowedNanos) {
+      Cost cost = cost();
+      long guessedNanos = Pace.guessedNanos(allowedNanos);
+      if (cost.finished) {
+        return Math.max(guessedNanos, 2 * cost.heavyNanos);
+      }
+      return cost.heavyNanos < guessedNanos ? guessedNanos : 0;
     }
 
     /** Whether earlier runs, which this one has not outrun, needed less than some time. */

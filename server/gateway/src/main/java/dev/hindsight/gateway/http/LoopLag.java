@@ -8,17 +8,29 @@ import java.util.concurrent.TimeUnit;
 final class LoopLag implements AutoCloseable {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /**
+   * A connection that came during a stall takes the loops several turns to accept, register and
+   * read. So a stall counts for so many ticks, each of which is at least one turn.
+   */
+  private static final int REMEMBERED_TICKS = 4;
+
   private final Future<?> ticks;
   private volatile long dueNanos = System.nanoTime() + TICK_NANOS;
   private volatile long lateNanos;
+  private int ticksLeft;
 
   LoopLag(EventExecutor loop) {
-    ticks = loop.scheduleWithFixedDelay(this::tick, TICK_NANOS, TICK_NANOS, TimeUnit.NANOSECONDS);
+    ticks =
+        loop.scheduleWithFixedDelay(
+            () -> tick(System.nanoTime()), TICK_NANOS, TICK_NANOS, TimeUnit.NANOSECONDS);
   }
 
-  private void tick() {
-    long now = System.nanoTime();
-    lateNanos = Math.max(0, now - dueNanos);
+  void tick(long now) {
+    long late = Math.max(0, now - dueNanos);
+    if (--ticksLeft <= 0 || late >= lateNanos) {
+      lateNanos = late;
+      ticksLeft = REMEMBERED_TICKS;
+    }
     dueNanos = now + TICK_NANOS;
   }
 

@@ -63,6 +63,13 @@ class HeavyBurstTest {
         isLetInBehindAFlood(unknown -> resources.judgeOld(unknown, HOUR, System.nanoTime())));
   }
 
+  /** The requests that stood in the queue during a stall of 3 s seem to have grown fourfold. */
+  @Test
+  void oneThatWasReadLateIsLetInBehindTheFewOfAStall() {
+    Gate.Outlook stalled = new Gate.Outlook(30, 30_000_000, 30, TimeUnit.SECONDS.toNanos(12));
+    assertTrue(passes(() -> resources.cpu.judgeOld(stalled, TimeUnit.SECONDS.toNanos(10))));
+  }
+
   /** A new loop has timed too few requests to trust the wait that it foresees. */
   @Test
   void notEvenIfTheFirstFewWereQuick() {
@@ -101,9 +108,9 @@ class HeavyBurstTest {
     return loops.submit(flood).syncUninterruptibly().getNow();
   }
 
-  /** Two modest queries share a loop that has next to no core. New ones would overtake them. */
+  /** Two modest queries share a loop that has next to no core. Slow ones would hold them up. */
   @Test
-  void aStarvedLoopTakesNoMoreOfAClientUntilItsLateQueriesHaveEnded() throws Exception {
+  void aStarvedLoopTakesOnlyLightQueriesOfAClientUntilItsLateOnesHaveEnded() throws Exception {
     AtomicBoolean done = new AtomicBoolean();
     Supplier<Boolean> starved =
         () -> {
@@ -118,7 +125,8 @@ class HeavyBurstTest {
     var queries = List.of(Fiber.start(loops.next(), starved), Fiber.start(loops.next(), starved));
     try {
       awaitVerdict(false);
-      assertTrue(isLetInOnLoop(new Share(new Client("b"))));
+      assertTrue(isSlowLetIn(new Share(new Client("b"))));
+      assertTrue(loops.submit(() -> isLetIn(share, HOUR, System.nanoTime())).get());
     } finally {
       done.set(true);
     }
@@ -127,14 +135,14 @@ class HeavyBurstTest {
   }
 
   private void awaitVerdict(boolean letIn) throws Exception {
-    for (int look = 0; isLetInOnLoop(share) != letIn; look++) {
+    for (int look = 0; isSlowLetIn(share) != letIn; look++) {
       assertTrue(look < 300, letIn ? "it is still refused" : "it is never refused");
       Thread.sleep(50);
     }
   }
 
-  private boolean isLetInOnLoop(Share of) throws Exception {
-    return loops.submit(() -> isLetIn(of, HOUR, System.nanoTime())).get();
+  private boolean isSlowLetIn(Share of) throws Exception {
+    return loops.submit(() -> passes(() -> resources.judgeSlow(of, HOUR, System.nanoTime()))).get();
   }
 
   private boolean isLetIn(Share of, long timeoutNanos, long now) {

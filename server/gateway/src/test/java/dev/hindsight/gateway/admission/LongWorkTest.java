@@ -214,6 +214,18 @@ class LongWorkTest extends Simulation {
   }
 
   @Test
+  void aShapeIsPromisedWhatItHasNeededUnlessItSeemsEndless() {
+    costs.weigh("known", SECOND, client).end(3 * SECOND, true, false);
+    costs.weigh("starved", SECOND, client).end(SECOND, false, true);
+    costs.weigh("endless", SECOND, client).end(5 * SECOND, false, true);
+    assertEquals(
+        List.of(2 * SECOND, 6 * SECOND, 2 * SECOND, 0L),
+        Stream.of("new", "known", "starved", "endless")
+            .map(shape -> costs.weigh(shape, SECOND, client).promisedNanos(10 * SECOND))
+            .toList());
+  }
+
+  @Test
   void steadyOverloadLetsInOnlyWhatEndsInTime() {
     long workNanos = 3 * SECOND / 2;
     burst("shape", workNanos, 1);

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.admission;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
@@ -10,6 +11,7 @@ import dev.hindsight.wire.Loops;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -20,10 +22,13 @@ class SeatTest {
   private final Admission admission =
       new Admission(loops, _ -> CompletableFuture.completedFuture(false));
 
-  /** A young and patient request. All have the same client. */
+  /** A young request. All have the same client. */
   private final class Request extends Job {
-    Request() {
+    private final long leftNanos;
+
+    Request(long leftNanos) {
       super(SeatTest.this.admission, loops.next(), "a", () -> "a", Double.POSITIVE_INFINITY);
+      this.leftNanos = leftNanos;
     }
 
     @Override
@@ -38,7 +43,7 @@ class SeatTest {
 
     @Override
     protected long leftNanos() {
-      return TimeUnit.MINUTES.toNanos(5);
+      return leftNanos;
     }
 
     @Override
@@ -80,12 +85,31 @@ class SeatTest {
     loops.submit(traffic).syncUninterruptibly();
   }
 
+  @Test
+  void aLoneHeavyQueryIsNotRefusedForLightOnesThatHaveEnded() {
+    Supplier<Boolean> light =
+        () -> {
+          Fiber.sleepNanos(1);
+          LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(200));
+          return true;
+        };
+    Supplier<Boolean> page =
+        () -> {
+          Fiber.await(Fiber.start(loops.next(), light));
+          try (Request request = new Request(TimeUnit.SECONDS.toNanos(3))) {
+            request.enter(Kind.LIGHT, () -> {});
+            return request.runs().weigh("summary", 500_000);
+          }
+        };
+    assertFalse(Fiber.start(loops.next(), page).join(), "it has waited");
+  }
+
   private long letIn(Kind kind, int offered) {
     return IntStream.range(0, offered).filter(_ -> isLetIn(kind)).count();
   }
 
   private boolean isLetIn(Kind kind) {
-    try (Request request = new Request()) {
+    try (Request request = new Request(TimeUnit.MINUTES.toNanos(5))) {
       request.enter(kind, () -> {});
       return true;
     } catch (Refusal _) {

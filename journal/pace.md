@@ -1,0 +1,45 @@
+# A pace for admitted work
+
+## The problem
+
+`FeatureFaultsTest` failed on a host whose cores were 2.4 times slower. Over half of its queries were refused, and 12 were refused after 9 s.
+
+Busy processes alone did not show it. They take a loop's core away, but a query's CPU time stays the same, and the scheduler's limits are in CPU time. So a temporary build spun after each step of a fiber, for 1.4 times the CPU time of that step, and logged each request's time in each line of the run queue.
+
+That showed two faults.
+
+- **A cliff.** A starved query went first only until it had computed for 0.5 s. The test's searches need 0.35 s on a usual core and 0.8 s on a slow one. Past the cliff they got a tenth of a loop that had a third of a core. On a replica the cliff was at 0.08 s.
+- **The wrong cure.** To make room for a late query, all of its client's new queries were refused. That gave 1,868 of 1,999 refusals, and freed little: long fibers rest whenever light ones run at all on contended cores.
+
+## The decision
+
+Admission lets a query in by what it expects the query to need, so the scheduler owes it that much. [Admission control](../docs/design/admission.md#queues) has the amounts.
+
+- **The work falls due evenly.** A query goes first only while it is behind, so it takes from light work no more than it needs. With the default `timeout`, an unknown query is owed about a hundredth of a core.
+- **It is all due at five eighths of the `timeout`.** The rest is slack for a starved loop.
+- **The earliest deadline goes first** among a client's overdue fibers. A replica's fibers are born anew for each request of a query, so their age says little.
+- **A replica guesses for itself** from the time left, which it is already told. So no message changes.
+- **Only slow work is rationed.**
+
+## Figures
+
+The test's command, on eight cores of a shared machine whose speed drifted. One run each. The third row shared its cores with another run for part of the time, and a quarter of the machine's time was then stolen.
+
+| | Conditions | Queries refused | Late 429s |
+|---|---|---:|---:|
+| Before, stopped soon after the recovery | Steps 2.4 times slower, 6 busy processes | 26% of requests | 1 |
+| Only slow work is rationed | 6 to 14 busy processes | 2% | 0 |
+| That, and a pace that began when a query turned heavy | Steps 2.4 times slower, 6 to 12 busy processes | 11% | 3 |
+| **As kept:** the pace begins on arrival, sooner on replicas, and deadlines give the order | Steps 2.4 times slower, 6 busy processes | 5% | 0 |
+
+## Not chosen
+
+These were judged on paper.
+
+- **A higher cliff.** It fails again on a slower core, and every endless query would take that much from light ones at once.
+- **Priority for every old query.** Three endless queries would then halve a loop's light work for most of their time.
+- **Another status for the late 429.** The client would have waited as long for nothing.
+
+## What it costs
+
+Beside a flood of new endless queries with short timeouts, light queries may get only half of a loop until each has had its 2 s. Once a shape has run out of time with that much, it is promised nothing.
