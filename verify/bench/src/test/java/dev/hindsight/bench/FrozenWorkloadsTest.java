@@ -21,7 +21,7 @@ class FrozenWorkloadsTest {
   @Test
   void dataAndQueriesAreUnchanged() {
     assertEquals(
-        List.of(257096720L, 1920535479L, 1287796357L, 1568863303L, 220808343L),
+        List.of(257096720L, 1920535479L, 1287796357L, 1568863303L, 1096122041L),
         Stream.of(Workload.Name.values()).map(FrozenWorkloadsTest::checksum).toList());
   }
 

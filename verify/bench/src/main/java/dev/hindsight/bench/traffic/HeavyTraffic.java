@@ -30,6 +30,7 @@ public final class HeavyTraffic implements Traffic {
   private static final long FULL_EDGES = 4_500_000;
 
   private static final int MOST_ATTEMPTS = 2_000;
+  private static final int MOST_TOO_HEAVY = 200;
   private static final double GOLDEN_RATIO = 0.6180339887498949;
   private static final double EXPONENT = 0.8;
   private static final Map<String, Double> SHARES_BY_KIND =
@@ -135,6 +136,7 @@ public final class HeavyTraffic implements Traffic {
         new SplittableRandom(
             Dice.roll(Dice.roll(graph.seed(), index), Fingerprint.hash(shape.name())));
     Draw heaviest = null;
+    int tooHeavy = 0;
     for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
       long[] row = shape.draw(workload.constants(), random);
       if (row == null) {
@@ -143,6 +145,10 @@ public final class HeavyTraffic implements Traffic {
       String text = shape.text(row);
       Outcome outcome =
           workload.outcomes().answer(graph, text, () -> shape.answer(row, MOST_ENTRIES));
+      if (outcome == null && heaviest == null && ++tooHeavy == MOST_TOO_HEAVY) {
+        throw new IllegalArgumentException(
+            "at this size, the queries of " + shape.name() + " read or return too much");
+      }
       if (outcome != null
           && outcome.answer().rows() > 0
           && (heaviest == null || outcome.entries() > heaviest.entries)) {
