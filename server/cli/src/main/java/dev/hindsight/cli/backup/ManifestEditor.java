@@ -2,25 +2,16 @@ package dev.hindsight.cli.backup;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.client.ChangeLine;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.KeyTable;
-import dev.hindsight.ledger.SharedKeys;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -29,31 +20,11 @@ import org.jspecify.annotations.Nullable;
  * are.
  */
 final class ManifestEditor {
-  /** No more than a restore can keep. */
-  private static final int MOST_KEYS = 250_000;
-
   private final Backup start;
   private Homes homes;
 
-  /** Oldest first, by the hash that names them. */
-  private final SequencedMap<ByteBuffer, Key> keys = new LinkedHashMap<>();
-
-  private final Encoder expired = new Encoder();
+  private final ManifestKeys keys = new ManifestKeys();
   private boolean rewound;
-
-  /** A bare key, and a mask of places in the list of stores. */
-  private record Key(byte[] bare, long stores) {
-    /** A key that comes again with a later write replaces what was known of it. */
-    Key then(Key next) {
-      return Arrays.equals(bare, next.bare) ? new Key(bare, stores | next.stores) : next;
-    }
-
-    Key rewound(long store, long version) {
-      return (stores & store) == 0 || KeyTable.versionOf(bare) <= version
-          ? this
-          : new Key(SharedKeys.afterLoss(bare, stores, store), stores & ~store);
-    }
-  }
 
   /** Those that the present write has named. Its next headers are about the last. */
   private final List<String> written = new ArrayList<>();
@@ -79,7 +50,8 @@ final class ManifestEditor {
     this.start = start;
     this.homes = homes;
     beforeWrite = homes;
-    start.expired().forEach(this::addExpired);
+    keys.setClock(start.millis());
+    start.expired().forEach(keys::addExpired);
     addKeys(start.keys(), null);
     start.keysOf().keySet().forEach(name -> addKeys(start.keys(name), name));
   }
@@ -105,15 +77,13 @@ final class ManifestEditor {
         homes = homes.releasing(line.value(), written.getLast());
       }
       case REWOUND -> {
-        long store = 1L << homes.stores().indexOf(written.getLast());
-        long version = line.version();
-        keys.replaceAll((_, key) -> key.rewound(store, version));
+        keys.rewind(1L << homes.stores().indexOf(written.getLast()), line.version());
         rewound = true;
       }
       case ADD -> requireHome(line.graph());
       case COMMIT -> endWrite();
+      case TIME -> keys.setClock(line.time().toEpochMilli());
       case VERSION,
-          TIME,
           CONCEALED,
           REVERTED,
           REPLAYED,
@@ -167,22 +137,7 @@ final class ManifestEditor {
   }
 
   private void addKeys(byte[] bare, @Nullable String of) {
-    long mask = of == null ? 0 : 1L << homes.stores().indexOf(of);
-    for (int at = 0; at < bare.length; at += KeyTable.BARE_KEY_BYTES) {
-      byte[] key = Arrays.copyOfRange(bare, at, at + KeyTable.BARE_KEY_BYTES);
-      keys.merge(ByteBuffer.wrap(key, 0, 2 * Long.BYTES), new Key(key, mask), Key::then);
-      if (keys.size() > MOST_KEYS) {
-        addExpired(Arrays.copyOf(keys.pollFirstEntry().getValue().bare, Long.BYTES));
-      }
-    }
-  }
-
-  private void addExpired(byte[] hashes) {
-    if (expired.raw(hashes, 0, hashes.length).size() > 2 * Long.BYTES * KeyTable.MOST_EXPIRED) {
-      List<byte[]> newest = KeyTable.expiredInParts(expired.toBytes());
-      expired.clear();
-      newest.forEach(this::addExpired);
-    }
+    keys.add(bare, of == null ? 0 : 1L << homes.stores().indexOf(of));
   }
 
   Homes homes() {
@@ -201,7 +156,7 @@ final class ManifestEditor {
 
   /** The manifest as it now stands. */
   Backup at(long version) {
-    return manifest(version, homes);
+    return keys.manifest(start, version, homes, homes.stores());
   }
 
   /** Whether writes have been undone, whose keys may be from before those that it has seen. */
@@ -215,25 +170,6 @@ final class ManifestEditor {
 
   /** The manifest without the homes, which may be many. */
   Backup keysAt(long version) {
-    return manifest(version, Homes.of(Map.of(), Map.of()));
-  }
-
-  private Backup manifest(long version, Homes listed) {
-    ByteBuffer bare = ByteBuffer.allocate(keys.size() * KeyTable.BARE_KEY_BYTES);
-    Map<String, BitSet> places = new LinkedHashMap<>();
-    keys.forEach(
-        (_, key) -> {
-          Store.idsIn(key.stores)
-              .forEach(
-                  id ->
-                      places
-                          .computeIfAbsent(homes.stores().get(id), _ -> new BitSet())
-                          .set(bare.position() / KeyTable.BARE_KEY_BYTES));
-          bare.put(key.bare);
-        });
-    Map<String, byte[]> keysOf = new LinkedHashMap<>();
-    places.forEach((name, own) -> keysOf.put(name, own.toByteArray()));
-    return start.at(
-        version, listed, bare.array(), keysOf, KeyTable.expiredInParts(expired.toBytes()));
+    return keys.manifest(start, version, Homes.of(Map.of(), Map.of()), homes.stores());
   }
 }

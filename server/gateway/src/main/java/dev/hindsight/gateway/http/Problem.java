@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.http;
 
+import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -66,6 +67,8 @@ public final class Problem {
       problem.put("reason", "IDEMPOTENCY_KEY_USED");
     } else if (detail.startsWith(KEY_UNUSED)) {
       problem.put("reason", "IDEMPOTENCY_KEY_UNUSED");
+    } else if (status == 400 && detail.startsWith(KeyDates.TOO_OLD)) {
+      problem.put("reason", "IDEMPOTENCY_KEY_TOO_OLD");
     }
     if (outcome != null) {
       problem.put("outcome", outcome.name());

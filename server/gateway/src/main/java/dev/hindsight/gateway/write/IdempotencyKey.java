@@ -2,6 +2,7 @@ package dev.hindsight.gateway.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -30,7 +31,11 @@ import org.jspecify.annotations.Nullable;
 public final class IdempotencyKey {
   private static final int MAX_KEY_CHARACTERS = 1024;
 
+  /** Marks the answer to a request that an earlier one with its key has made needless. */
+  private static final String REPEAT = "Hindsight-Repeat";
+
   private final Call call;
+  private final long date;
   private String request;
   private volatile boolean repeat;
 
@@ -40,7 +45,9 @@ public final class IdempotencyKey {
   /** The content tells this request from another with the same key. */
   IdempotencyKey(Call call, Supplier<String> content) {
     this.call = call;
-    request = identify(call, content);
+    String given = call.exchange().header("Idempotency-Key");
+    request = given == null ? "" : identify(call, given, content);
+    date = given == null ? KeyDates.NONE : KeyDates.ofClientKey(given);
   }
 
   /** For a change that is not of the data, whose key counts in this cluster alone. */
@@ -67,11 +74,7 @@ public final class IdempotencyKey {
             .collect(Collectors.joining());
   }
 
-  private static String identify(Call call, Supplier<String> content) {
-    String given = call.exchange().header("Idempotency-Key");
-    if (given == null) {
-      return "";
-    }
+  private static String identify(Call call, String given, Supplier<String> content) {
     if (given.isEmpty() || given.length() > MAX_KEY_CHARACTERS) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
@@ -89,7 +92,7 @@ public final class IdempotencyKey {
 
   /** The ledger keeps only a key's version and fingerprint, so that has the answer's status too. */
   String text() {
-    return isGiven() && creates() ? request + "+" : request;
+    return KeyDates.withDate(isGiven() && creates() ? request + "+" : request, date);
   }
 
   void creates(boolean graph) {
@@ -231,7 +234,7 @@ public final class IdempotencyKey {
   }
 
   private boolean hadOtherTarget(String target, boolean notesIt) {
-    String intent = TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target;
+    String intent = KeyDates.withDate(TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target, date);
     Writer writer = call.backend().writer();
     try {
       if (!notesIt) {
@@ -241,7 +244,8 @@ public final class IdempotencyKey {
       }
       return false;
     } catch (HindsightException refusal) {
-      if (refusal.code() != ErrorCode.BAD_REQUEST) {
+      if (refusal.code() != ErrorCode.BAD_REQUEST
+          || refusal.getMessage().startsWith(KeyDates.TOO_EARLY)) {
         throw refusal;
       }
       return true;
@@ -260,6 +264,7 @@ public final class IdempotencyKey {
   private void noteIfRepeat() {
     if (repeat) {
       call.exchange().notes().put("repeat", true);
+      call.exchange().response().header(REPEAT, "true");
     }
   }
 }

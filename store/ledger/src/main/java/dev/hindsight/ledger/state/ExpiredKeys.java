@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.KeyTable;
@@ -16,17 +17,28 @@ final class ExpiredKeys {
   private final PackedMap<Long, Boolean> hashes =
       new PackedMap<>(Packing.NUMBER, new Packing<>(0, (_, _, _) -> {}, (_, _) -> true));
 
-  void add(long hash) {
+  final KeyHorizon horizon = new KeyHorizon();
+
+  void add(long hash, long date) {
+    if (date != KeyDates.NONE) {
+      if (contains(hash)) {
+        // It keeps its place in the queue, which is not known.
+        horizon.raise(date);
+      } else {
+        horizon.queued(date, hashes.size() + 1);
+      }
+    }
     hashes.put(hash, true);
     if (hashes.size() > MOST) {
       hashes.removeOldest();
+      horizon.forgotOne();
     }
   }
 
   /** Takes those of a backup, as far as they push out none of its own. */
   void takeOver(byte[] more) {
     for (Decoder in = new Decoder(more); in.remaining() >= Long.BYTES && hashes.size() < MOST; ) {
-      add(in.fixed());
+      add(in.fixed(), KeyDates.NONE);
     }
   }
 
@@ -53,7 +65,7 @@ final class ExpiredKeys {
 
   void decode(Decoder in) {
     for (int left = in.hasMore() ? in.count() : 0; left > 0; left--) {
-      add(in.fixed());
+      add(in.fixed(), KeyDates.NONE);
     }
   }
 }

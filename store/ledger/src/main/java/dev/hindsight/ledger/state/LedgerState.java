@@ -79,6 +79,8 @@ public final class LedgerState {
 
   /** Hears the time of an entry that has just been executed, and the version before it. */
   void stamp(long versionBefore, long millis) {
+    books.settled.followLevel(catalog().level());
+    books.settled.setClock(millis);
     books.times.add(versionBefore, catalog().version(), millis);
     books.homeChanges.dropWhile(version -> !books.times.covers(version - 1));
     books.unplaced.dropWhile(version -> !books.times.covers(version - 1));
@@ -215,6 +217,9 @@ public final class LedgerState {
       books.recent.encodeByStore(out);
       out.list(books.keeping.gateways(), Encoder::string);
     }
+    if (catalog().level() >= Release.THIRD_LEVEL) {
+      books.settled.encodeDates(out);
+    }
     books.times.encode(out);
     books.homeChanges.encode(out);
 
@@ -237,6 +242,9 @@ public final class LedgerState {
     if (catalog.level() >= Release.SECOND_LEVEL) {
       books.recent.decodeByStore(in);
       books.keeping = books.keeping.with(read -> read.gateways.addAll(in.list(Decoder::string)));
+    }
+    if (catalog.level() >= Release.THIRD_LEVEL) {
+      settled.decodeDates(in);
     }
     if (in.hasMore()) {
       books.times.decode(in);

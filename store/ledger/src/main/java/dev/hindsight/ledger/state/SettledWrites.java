@@ -1,7 +1,8 @@
 package dev.hindsight.ledger.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import dev.hindsight.ledger.KeyDates;
+import dev.hindsight.catalog.ReadSet;
+import java.util.concurrent.atomic.AtomicLong;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -14,8 +15,6 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.SharedKeys;
 import dev.hindsight.ledger.state.PackedMap.Packing;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +30,10 @@ import org.jspecify.annotations.Nullable;
  * <p>An id is forgotten only once it is below the floor, so it never commits twice or after an
  * abort. Ages are counted in the leader's ticks, ten seconds or more apart, so no wrong clock
  * shortens one.
+ *
+ * <p>From level 3, a {@linkplain KeyDates dated} key is forgotten only once it is behind the {@link
+ * KeyHorizon}, so it never applies twice. The leader's clock only decides which keys are kept for
+ * longer, so that one from the future does not take the horizon there.
  */
 final class SettledWrites {
   /** The floor is the version of this many ticks ago, */
@@ -48,22 +51,11 @@ final class SettledWrites {
   /** up to this many, which take about 50 MB. */
   static final int MOST_KEYS = 1_000_000;
 
+  /** Once so many keys are kept only for their future dates, no more such keys are taken. */
+  static final int MOST_EARLY_KEYS = 10_000;
+
   /** The one limit of releases before 0.4.0, for ids and for keys. */
   private static final int LEGACY_COUNT = 250_000;
-
-  /** 128 bits of a cryptographic hash, since clients choose their keys. */
-  private record KeyHash(long high, long low) {
-    static KeyHash of(String key) {
-      try {
-        Decoder digest =
-            new Decoder(
-                MessageDigest.getInstance("SHA-256").digest(key.split(" ", 2)[0].getBytes(UTF_8)));
-        return new KeyHash(digest.fixed(), digest.fixed());
-      } catch (NoSuchAlgorithmException impossible) {
-        throw new AssertionError(impossible);
-      }
-    }
-  }
 
   /**
    * @param marked the version, or its complement for one of the {@link RestoredKeys}
@@ -97,14 +89,6 @@ final class SettledWrites {
           },
           (from, at) -> new WriteId(from[at], from[at + 1], from[at + 2]));
 
-  private static final Packing<KeyHash> HASHES =
-      new Packing<>(
-          2,
-          (hash, to, at) -> {
-            to[at] = hash.high;
-            to[at + 1] = hash.low;
-          },
-          (from, at) -> new KeyHash(from[at], from[at + 1]));
   private static final Packing<KeyUse> USES =
       new Packing<>(
           3,
@@ -119,10 +103,13 @@ final class SettledWrites {
   private final PackedMap<WriteId, Long> ids = new PackedMap<>(IDS, Packing.NUMBER);
 
   /** The keys of this cluster's writes, oldest first. */
-  private final PackedMap<KeyHash, KeyUse> own = new PackedMap<>(HASHES, USES);
+  private final PackedMap<KeyHash, KeyUse> own = new PackedMap<>(KeyHash.PACKING, USES);
 
   /** Those from backups. They have a limit of their own, so they push out none of the others. */
-  private final PackedMap<KeyHash, KeyUse> restored = new PackedMap<>(HASHES, USES);
+  private final PackedMap<KeyHash, KeyUse> restored = new PackedMap<>(KeyHash.PACKING, USES);
+
+  /** Keys that would have expired, but whose dates have yet to come. */
+  private final PackedMap<KeyHash, KeyUse> early = new PackedMap<>(KeyHash.PACKING, USES);
 
   final ExpiredKeys expired = new ExpiredKeys();
 
@@ -130,6 +117,13 @@ final class SettledWrites {
   private long floor;
   private boolean legacy;
   private boolean keepsExpired;
+  private boolean readsDates;
+
+  /** The leader's time at the last entry. */
+  private long clock;
+
+  /** The last version whose dated key has left its table. */
+  private long datedExpiredThrough;
 
   /** While an earlier release's log is replayed, each command must have the outcome that it had. */
   void useLegacyLimits(boolean used) {
@@ -138,6 +132,13 @@ final class SettledWrites {
 
   void followLevel(int level) {
     keepsExpired = level >= Release.SECOND_LEVEL;
+    readsDates = level >= Release.THIRD_LEVEL;
+  }
+
+  void setClock(long millis) {
+    if (readsDates) {
+      clock = millis;
+    }
   }
 
   long floor() {
@@ -157,32 +158,52 @@ final class SettledWrites {
         : null;
   }
 
-  /** What to answer for an idempotency key that has been used, or null. */
+  /** What to answer for an idempotency key that has or may have been used, or null. */
   @Nullable Outcome outcome(String key) {
+    long date = dateOf(key);
     return Command.Commit.formsOf(key).stream()
-        .map(this::outcomeOfForm)
+        .map(form -> outcomeOfForm(form, date))
         .filter(Objects::nonNull)
         .findFirst()
-        .orElse(null);
+        .orElseGet(() -> objectionTo(date));
+  }
+
+  private @Nullable Outcome objectionTo(long date) {
+    if (expired.horizon.covers(date)) {
+      return Outcome.Refused.invalid(
+          KeyDates.TOO_OLD
+              + "whether it has been used; look at the data, and send what it lacks with a new key."
+              + " If the key is new, the client's clock is behind");
+    }
+    return early.size() >= MOST_EARLY_KEYS && date > clock + KeyDates.SLACK_MILLIS
+        ? Outcome.Refused.invalid(
+            KeyDates.TOO_EARLY
+                + "and the cluster has no room for more such keys; set the client's clock right")
+        : null;
   }
 
   /** Whether a write up to a version is known to have used a key. */
   boolean wasUsedBy(String key, long version) {
     return Command.Commit.formsOf(key).stream()
-        .map(form -> find(KeyHash.of(form)))
+        .map(form -> find(KeyHash.of(form), dateOf(key)))
         .anyMatch(use -> use != null && use.version() <= version);
   }
 
-  private @Nullable Outcome outcomeOfForm(String key) {
+  private long dateOf(String key) {
+    return readsDates ? KeyDates.ofCommitKey(key) : KeyDates.NONE;
+  }
+
+  private @Nullable Outcome outcomeOfForm(String key, long date) {
     if (key.isEmpty()) {
       return null;
     }
     KeyHash hash = KeyHash.of(key);
-    KeyUse use = find(hash);
+    KeyUse use = find(hash, date);
     if (use == null) {
-      return expired.contains(hash.high)
+      return expired.contains(hash.high())
           ? Outcome.Refused.invalid(
-              "this Idempotency-Key has been used, but is too old to tell for which write;"
+              KeyDates.TOO_OLD
+                  + "for which write it has been used;"
                   + " look at the data, and send what it lacks with a new key")
           : null;
     }
@@ -228,22 +249,44 @@ final class SettledWrites {
 
   void used(String forms, long version, long stores) {
     String key = Command.Commit.formsOf(forms).getFirst();
-    KeyHash hash = KeyHash.of(key);
+    KeyHash hash = readsDates ? KeyHash.of(key).dated(dateOf(forms)) : KeyHash.of(key);
     KeyUse known = find(hash);
     used(hash, new KeyUse(version, fingerprint(key), stores | (known == null ? 0 : known.stores)));
   }
 
-  /** As many as a restore can keep, with no marks. Restored ones count as the older. */
+  /**
+   * As many as a restore can keep, with no marks, and a horizon for the rest. Restored ones count as
+   * the older.
+   */
   byte[] keysToSave(long version) {
     Encoder out = new Encoder();
+    addEarlyKeys(out, -1, version);
     AtomicInteger surplus = new AtomicInteger(surplusKeys());
+    AtomicLong horizon = new AtomicLong(expired.horizon.withoutQueue());
     forEachKey(
         (key, use) -> {
-          if (surplus.getAndDecrement() <= 0 && use.version() <= version) {
+          boolean fits = surplus.getAndDecrement() <= 0 || isEarly(key);
+          if (fits && use.version() <= version) {
+            addToTable(out, key, use);
+          } else if (use.version() <= version) {
+            horizon.accumulateAndGet(dateOf(key), Math::max);
+          }
+        });
+    return withHorizon(out, horizon.get(), 0, ReadSet.ALL_STORES);
+  }
+
+  private void addEarlyKeys(Encoder out, long after, long through) {
+    early.forEach(
+        (key, use) -> {
+          if (use.version() > after && use.version() <= through) {
             addToTable(out, key, use);
           }
         });
-    return out.toBytes();
+  }
+
+  private static byte[] withHorizon(Encoder table, long date, long version, long stores) {
+    byte[] horizon = KeyTable.ofBare(KeyDates.horizon(date, version), stores);
+    return table.raw(horizon, 0, horizon.length).toBytes();
   }
 
   byte[] expiredKeysToSave(long version) {
@@ -252,7 +295,7 @@ final class SettledWrites {
     forEachKey(
         (key, use) -> {
           if (surplus.getAndDecrement() > 0 && use.version() <= version) {
-            out.fixed(key.high);
+            out.fixed(key.high());
           }
         });
     return out.toBytes();
@@ -263,7 +306,7 @@ final class SettledWrites {
   }
 
   private static void addToTable(Encoder out, KeyHash key, KeyUse use) {
-    out.fixed(key.high).fixed(key.low).fixed(use.version());
+    out.fixed(key.high()).fixed(key.low()).fixed(use.version());
     out.fixed(use.fingerprint).fixed(use.stores);
   }
 
@@ -276,7 +319,7 @@ final class SettledWrites {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** The keys that came with a range of versions, as a {@link KeyTable}. */
+  /** The keys that came with a range of versions, as a {@link KeyTable}. It has a horizon if some have expired. */
   byte[] keysBetween(long after, long through) {
     Encoder out = new Encoder();
     for (PackedMap<KeyHash, KeyUse> table : List.of(restored, own)) {
@@ -285,7 +328,11 @@ final class SettledWrites {
           .takeWhile(entry -> entry.getValue().version() <= through)
           .forEach(entry -> addToTable(out, entry.getKey(), entry.getValue()));
     }
-    return out.toBytes();
+    if (after >= datedExpiredThrough) {
+      return out.toBytes();
+    }
+    addEarlyKeys(out, after, through);
+    return withHorizon(out, expired.horizon.withoutQueue(), after + 1, 0);
   }
 
   private void forEachKey(BiConsumer<KeyHash, KeyUse> action) {
@@ -298,6 +345,11 @@ final class SettledWrites {
     forEachIn(
         table,
         (key, given) -> {
+          if (readsDates && key.isHorizon()) {
+            expired.horizon.raise(key.date());
+            datedExpiredThrough = Math.max(datedExpiredThrough, version.applyAsLong(0));
+            return;
+          }
           KeyUse use =
               new KeyUse(version.applyAsLong(given.marked), given.fingerprint, given.stores);
           KeyUse known = Objects.requireNonNullElse(find(key), use);
@@ -306,7 +358,12 @@ final class SettledWrites {
           boolean doubted =
               use.fingerprint == SharedKeys.withCount(known.fingerprint, SharedKeys.DOUBTFUL);
           KeyUse merged = doubted ? known.with(use.fingerprint) : known;
-          used(key, supposed ? known : merged.and(use.stores));
+          if (early.get(key) == null) {
+            used(key, supposed ? known : merged.and(use.stores));
+          } else if (!supposed) {
+            // The other tables are in the order of their versions, so it cannot go back there.
+            early.put(key, merged.and(use.stores));
+          }
         });
   }
 
@@ -315,7 +372,7 @@ final class SettledWrites {
    * repeat of one that is left in part is refused.
    */
   void replaced(long store, long live, Coverage export) {
-    for (PackedMap<KeyHash, KeyUse> table : List.of(restored, own)) {
+    for (PackedMap<KeyHash, KeyUse> table : List.of(early, restored, own)) {
       table.rewrite(
           use -> {
             if ((use.stores & live) == store && use.version() > export.noneAfter()) {
@@ -339,7 +396,7 @@ final class SettledWrites {
    */
   boolean rewound(long store, long live, long version) {
     AtomicBoolean any = new AtomicBoolean();
-    for (PackedMap<KeyHash, KeyUse> table : List.of(restored, own)) {
+    for (PackedMap<KeyHash, KeyUse> table : List.of(early, restored, own)) {
       table.rewrite(
           use -> {
             if (use.version() <= version || (use.stores & store) == 0) {
@@ -382,8 +439,8 @@ final class SettledWrites {
                     undone ? use.fingerprint : known.fingerprint,
                     known.stores | use.stores));
           }
-          rest.fixed(key.high)
-              .fixed(key.low)
+          rest.fixed(key.high())
+              .fixed(key.low())
               .fixed(use.marked)
               .fixed(use.fingerprint)
               .fixed(use.stores);
@@ -401,6 +458,7 @@ final class SettledWrites {
 
   private void used(KeyHash key, KeyUse use) {
     (use.marked < 0 ? own : restored).remove(key);
+    early.remove(key);
     tableOf(use).put(key, use);
     if (restored.size() > REMEMBERED_KEYS) {
       expireOldest(restored);
@@ -424,10 +482,44 @@ final class SettledWrites {
   }
 
   private KeyUse expireOldest(PackedMap<KeyHash, KeyUse> table) {
-    if (keepsExpired) {
-      expired.add(table.oldestKey().high);
+    KeyHash key = table.oldestKey();
+    KeyUse use = table.removeOldest();
+    if (dateOf(key) != KeyDates.NONE) {
+      datedExpiredThrough = Math.max(datedExpiredThrough, use.version());
     }
-    return table.removeOldest();
+    if (isEarly(key)) {
+      early.put(key, new KeyUse(use.version(), use.fingerprint, use.stores));
+    } else if (keepsExpired) {
+      expired.add(key.high(), dateOf(key));
+    }
+    return use;
+  }
+
+  private void expireEarlyKeys() {
+    List<KeyHash> due = new ArrayList<>();
+    early.forEach(
+        (key, _) -> {
+          if (!isEarly(key)) {
+            due.add(key);
+          }
+        });
+    for (KeyHash key : due) {
+      early.remove(key);
+      expired.add(key.high(), key.date());
+    }
+  }
+
+  private boolean isEarly(KeyHash key) {
+    return dateOf(key) > clock;
+  }
+
+  private long dateOf(KeyHash key) {
+    return readsDates ? key.date() : KeyDates.NONE;
+  }
+
+  /** Whether it keeps more keys for their future dates than a cluster's writes can leave. */
+  boolean isFullOfEarlyKeys() {
+    return early.size() > MOST_KEYS + MOST_EARLY_KEYS;
   }
 
   /** The version so many ticks before the last, or -1 if there have not been as many. */
@@ -440,12 +532,21 @@ final class SettledWrites {
     return use.marked < 0 ? restored : own;
   }
 
+  /** Finds a key whether it was recorded before level 3 or since. */
+  private @Nullable KeyUse find(KeyHash plain, long date) {
+    KeyHash dated = readsDates ? plain.dated(date) : plain;
+    KeyUse use = find(dated);
+    return use != null || dated.equals(plain) ? use : find(plain);
+  }
+
   private @Nullable KeyUse find(KeyHash key) {
     KeyUse use = own.get(key);
-    return use == null ? restored.get(key) : use;
+    use = use == null ? restored.get(key) : use;
+    return use == null ? early.get(key) : use;
   }
 
   void forgetKeys() {
+    early.clear();
     own.clear();
     restored.clear();
   }
@@ -461,6 +562,7 @@ final class SettledWrites {
     }
     raiseFloor(versionAgo(FLOOR_TICKS));
     expireKeys();
+    expireEarlyKeys();
   }
 
   void raiseFloor(long version) {
@@ -478,7 +580,7 @@ final class SettledWrites {
     ids.forEach((id, version) -> id.encode(out.signed(version)));
     out.number(restored.size() + own.size());
     forEachKey(
-        (key, use) -> out.fixed(key.high).fixed(key.low).number(use.marked).fixed(use.fingerprint));
+        (key, use) -> out.fixed(key.high()).fixed(key.low()).number(use.marked).fixed(use.fingerprint));
   }
 
   /** Each format adds only to the end of a snapshot. */
@@ -489,6 +591,21 @@ final class SettledWrites {
   void decodeStores(Decoder in) {
     restored.rewrite(use -> use.and(in.fixed()));
     own.rewrite(use -> use.and(in.fixed()));
+  }
+
+  /** From level 3. */
+  void encodeDates(Encoder out) {
+    Encoder table = new Encoder();
+    addEarlyKeys(table, -1, Long.MAX_VALUE);
+    expired.horizon.encode(out.signed(clock).number(datedExpiredThrough).bytes(table.toBytes()));
+  }
+
+  void decodeDates(Decoder in) {
+    readsDates = true;
+    clock = in.signed();
+    datedExpiredThrough = in.number();
+    forEachIn(in.bytes(), early::put);
+    expired.horizon.decode(in);
   }
 
   static SettledWrites decode(Decoder in) {

@@ -13,9 +13,7 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Writes;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiredKeysTest {
   static Outcome write(LedgerState state, int key) {
@@ -53,15 +51,5 @@ class ExpiredKeysTest {
   @Test
   void besideMembersOfTheFirstLevelItIsForgottenAsTheyForgetIt() {
     assertNull(afterManyWrites(Release.FIRST_LEVEL).recall("key-0"));
-  }
-
-  @Test
-  @ExpectedToFail("Bounded memory cannot tell every key that was ever used from a new one")
-  void noKeyIsEverForgotten() {
-    ExpiredKeys keys = new ExpiredKeys();
-    keys.add(0);
-    new SplittableRandom(1).longs(ExpiredKeys.MOST).forEach(keys::add);
-
-    assertTrue(keys.contains(0));
   }
 }

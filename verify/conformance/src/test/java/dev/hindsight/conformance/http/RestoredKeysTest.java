@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.UUID;
 import dev.hindsight.gateway.write.ReturningKeys;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
@@ -105,6 +106,17 @@ class RestoredKeysTest extends OnTwoClusters {
     if (growing) {
       save();
     }
+    addManyKeys();
+    keyed(primary, 2).ok();
+    save();
+    assertEquals(0, run(other, "restore", saved));
+
+    assertTrue(keyed(other, 1).body().contains("too old"));
+    keyed(other, 2).ok();
+    assertEquals(export(primary), export(other));
+  }
+
+  private void addManyKeys() {
     byte[] others = new byte[260_000 * KeyTable.BARE_KEY_BYTES];
     // With versions of 0 they count as the cluster's own.
     for (int key = 0; key < 260_000; key++) {
@@ -113,13 +125,34 @@ class RestoredKeysTest extends OnTwoClusters {
     for (byte[] part : ReturningKeys.inParts(others)) {
       first.ledger().submit(new Command.Remember(KeyTable.ofBare(part, 1))).join();
     }
-    keyed(primary, 2).ok();
+  }
+
+  private static Client.Reply dated(Client cluster, long millis, int number) {
+    UUID key = new UUID(millis << 16 | 0x7000, Long.MIN_VALUE | number);
+    return cluster.with("Idempotency-Key", key.toString()).update("INSERT DATA { [] <urn:p> 1 }");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreRefusesEveryKeyAsOldAsOneThatItsBackupLeftOut(boolean growing) {
+    long now = System.currentTimeMillis();
+    long future = now + 86_400_000;
+    if (growing) {
+      save();
+    }
+    dated(primary, now - 60_000, 1).ok();
+    dated(primary, future, 1).ok();
+    addManyKeys();
     save();
     assertEquals(0, run(other, "restore", saved));
 
-    assertTrue(keyed(other, 1).body().contains("too old"));
-    keyed(other, 2).ok();
+    for (int number : List.of(1, 2)) {
+      Client.Reply refusal = dated(other, now - 60_000, number);
+      assertEquals("IDEMPOTENCY_KEY_TOO_OLD", refusal.json().path("reason").asText());
+    }
+    dated(other, future, 1).ok();
     assertEquals(export(primary), export(other));
+    dated(other, now, 1).ok();
   }
 
   private static void assertUndone(Client cluster) {

@@ -2,6 +2,8 @@ package dev.hindsight.faults.load;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Exchange;
@@ -145,9 +147,15 @@ final class Recorder {
     }
     List<String> headers = new ArrayList<>(List.of("Content-Type", type));
     if (repeat != Repeat.NEVER) {
-      headers.addAll(List.of("Idempotency-Key", requests.prefix() + id));
+      headers.addAll(List.of("Idempotency-Key", datedKey(id)));
     }
     return new Request(method, target, headers, requests.body(id, change));
+  }
+
+  /** A UUID of version 7, so that the cluster never forgets that it was used. */
+  private static String datedKey(long id) {
+    long random = ThreadLocalRandom.current().nextLong() << Integer.SIZE >>> 2;
+    return new UUID(System.currentTimeMillis() << 16 | 0x7000, Long.MIN_VALUE | (random ^ id)).toString();
   }
 
   Write write(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
