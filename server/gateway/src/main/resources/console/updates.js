@@ -1,9 +1,12 @@
 // Sends an update, and says what became of it.
 
-import { begin, close, earlierTries, leaveOpen, post, settle } from "./unsettled.js";
-import { isOwn, learnUser } from "./user.js";
+import { token } from "./api.js";
+import { awaited, doubted, isRunning, newKey, post, settle } from "./tries.js";
+import { earlierTries, idOf, record, recordAsTold, STILL_RUNNING, unsettled } from "./unsettled.js";
+import { isOwn, learnUser, owner } from "./user.js";
 
 const OTHER_USER = "This text was sent with another user's token, and may have been applied. Apply it all the same?";
+const TOO_OLD = "This text was sent too long ago for the cluster to tell whether it was applied. Apply it all the same?";
 const DOUBLE_CLICK_MILLIS = 1000;
 /** The statuses that any earlier try would have had too. */
 const LASTING = [400, 403, 404, 405, 413, 414, 415];
@@ -23,50 +26,83 @@ export function isRepeat(text) {
 export async function sendUpdate(text, signal) {
   sent.add(text);
   try {
+    const asker = token();
     await learnUser();
-    await requireNotApplied(text);
-    return await send(begin(text), signal);
+    const earlier = await requireNotApplied(text);
+    if (token() !== asker) throw new Error("This was not sent, since the token was changed.");
+    const update = { key: earlier?.key ?? newKey(), ended: earlier?.ended ?? 0, sender: owner(), text };
+    return await send(update, signal);
   } finally {
     sent.delete(text);
     last = { text, asked: performance.now() };
   }
 }
 
-/** Whoever runs an unsettled update again may mean it once, or twice, so they must hear of the first. */
+/**
+ * Whoever runs an unsettled update again may mean it once, or twice, so they must hear of the first.
+ * Gives the update whose tries this one continues, if there is any.
+ */
 async function requireNotApplied(text) {
-  const applied = await Promise.all(earlierTries(text).map(conclude)).catch((failure) => {
-    throw new Error(`This was not sent, since an earlier try of it could not be settled: ${failure.message}.`);
-  });
-  if (applied.includes(true)) {
+  const concluded = await Promise.all(earlierTries(text).map(conclude));
+  const earlier = concluded.filter(Boolean);
+  if (earlier.some(({ state }) => state === "applied")) {
     throw new Error("This was not sent, since its earlier try was applied. Another Run would apply it a second time.");
+  }
+  return earlier[0];
+}
+
+/** Gives the update as it is settled, or nothing if the user does without knowing. */
+async function conclude([id, update]) {
+  if (!update.state && !isOwn(update.sender) && confirm(OTHER_USER)) return unsettled.delete(id);
+  if (!update.state && (await isRunning(update))) throw new Error(`This was not sent again. ${STILL_RUNNING}`);
+  try {
+    const settled = update.state === "applied" ? update : await settle(update);
+    (settled.state === "applied" ? recordAsTold : record)(id, settled);
+    return settled;
+  } catch (failure) {
+    if (failure.reason === "IDEMPOTENCY_KEY_TOO_OLD" && confirm(TOO_OLD)) return unsettled.delete(id);
+    throw new Error(`This was not sent, since an earlier try of it could not be settled: ${failure.message}.`);
   }
 }
 
-async function conclude(update) {
-  const isWaived = !update.applied && !isOwn(update.sender) && confirm(OTHER_USER);
-  const wasApplied = update.applied || (!isWaived && (await settle(update)));
-  close(update);
-  return wasApplied;
+async function send(update, signal) {
+  const id = idOf(update.text, update.key);
+  const asker = token();
+  awaited.add(update.key);
+  record(id, update);
+  const { settled, report, isPlain } = await tryOnce(update, signal);
+  awaited.delete(update.key);
+  if (!settled) {
+    unsettled.dispatchEvent(new Event("change"));
+    throw Object.assign(new Error(report), { key: update.key });
+  }
+  const wasApplied = settled.state === "applied";
+  if (!isOwn(update.sender)) record(id, { ...settled, report });
+  else if (token() !== asker) record(id, settled);
+  else if (isPlain && update.ended === 0 && !doubted.has(update.key)) unsettled.delete(id);
+  else (wasApplied ? recordAsTold : record)(id, settled);
+  doubted.delete(update.key);
+  if (!wasApplied) throw new Error(report);
+  return report;
 }
 
-async function send(update, signal) {
+/** `settled` is missing if the outcome is not known. `isPlain` is for a commit, or a refusal that any try would get. */
+async function tryOnce(update, signal) {
   try {
-    const report = await describeCommit(await post(update.text, update.key, signal));
-    close(update);
-    return report;
+    const report = await describeCommit(await post(update.text, update, signal));
+    return { settled: { ...update, state: "applied" }, report, isPlain: true };
   } catch (failure) {
     if (isRefusal(failure)) {
-      close(update);
-      throw new Error(`The update was not applied: ${failure.message}`);
+      const report = `The update was not applied: ${failure.message}`;
+      return { settled: { ...update, state: "unapplied" }, report, isPlain: LASTING.includes(failure.status) };
     }
     const cause = signal.aborted || failure.code === "CANCELLED" ? "it was cancelled" : failure.message;
-    const wasApplied = await settle(update).catch(() => {
-      leaveOpen(update);
-      throw Object.assign(new Error(`The update's outcome did not arrive: ${cause}.`), { key: update.key });
-    });
-    close(update);
-    if (wasApplied) return `The update was applied, though its answer did not arrive: ${cause}.`;
-    throw new Error(`The update was not applied: ${cause}.`);
+    const settled = await settle(update).catch(() => undefined);
+    const outcome = {
+      applied: "The update was applied, though its answer did not arrive",
+      unapplied: "The update was not applied",
+    }[settled?.state];
+    return { settled, report: `${outcome ?? "The update's outcome did not arrive"}: ${cause}.` };
   }
 }
 

@@ -2,6 +2,7 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.openqa.selenium.WindowType;
 import com.sun.security.auth.module.UnixSystem;
 import dev.hindsight.conformance.Programs;
 import dev.hindsight.conformance.TestCluster;
@@ -71,6 +72,30 @@ final class Browser implements AutoCloseable {
   void open(String url) {
     driver.get("about:blank");
     driver.get(url);
+  }
+
+  /** Opens a page in a new tab, and gives the tab that was left. */
+  String openTab(String url) {
+    String left = driver.getWindowHandle();
+    driver.switchTo().newWindow(WindowType.TAB).get(url);
+    return left;
+  }
+
+  /** Gives the tab that was left. */
+  String switchTo(String tab) {
+    String left = driver.getWindowHandle();
+    driver.switchTo().window(tab);
+    return left;
+  }
+
+  void closeOtherTabs() {
+    String kept = driver.getWindowHandle();
+    for (String tab : driver.getWindowHandles()) {
+      if (!tab.equals(kept)) {
+        driver.switchTo().window(tab).close();
+      }
+    }
+    driver.switchTo().window(kept);
   }
 
   void back() {

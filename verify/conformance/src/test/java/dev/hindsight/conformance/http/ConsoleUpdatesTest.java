@@ -2,7 +2,10 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.ledger.KeyDates;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -167,11 +170,7 @@ class ConsoleUpdatesTest extends InBrowser {
       throws IOException {
     runInOutage(UPDATE, arrives);
     write("ASK {}");
-    browser.awaitText("#health", "ready");
-    browser.script("window.fetch = () => Promise.reject(new TypeError())");
-    browser.awaitText("#outage a", "127.0.0.1:1");
-    Object rest = browser.script("return document.querySelector('#outage a').hash");
-    browser.open(cluster.gateway().url() + "/" + rest);
+    browser.open(linkTo(cluster.gateway().url()));
     browser.awaitText("#notices summary", "INSERT DATA { [] rdfs:label");
     browser.screenshot("unsettled");
     browser.click("Find out");
@@ -181,6 +180,118 @@ class ConsoleUpdatesTest extends InBrowser {
       assertEquals(UPDATE, written());
     }
     assertSettled(arrives ? 1 : 0);
+  }
+
+  /** Cuts the page off, and gives the outage bar's link, for a gateway's address. */
+  private String linkTo(String gateway) {
+    browser.awaitText("#health", "ready");
+    browser.script("window.fetch = () => Promise.reject(new TypeError())");
+    browser.awaitText("#outage a", "127.0.0.1:1");
+    Object rest = browser.script("return document.querySelector('#outage a').hash");
+    return gateway + "/" + rest;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anUpdateThatWasRunAgainAtAnotherGatewayIsKnownAtTheFirst(boolean findsOutBefore) {
+    runInOutage(UPDATE, false);
+    String link = linkTo(cluster.gateway().url());
+    if (findsOutBefore) {
+      browser.open(client.url());
+      browser.click("Find out");
+      browser.awaitText("#notices", "was not applied");
+    }
+    browser.open(link);
+    submit("Run", UPDATE, "Committed");
+    browser.open(client.url());
+    if (!findsOutBefore) {
+      browser.click("Find out");
+      browser.awaitText("#notices", "The update was applied");
+    }
+    submit("Run", UPDATE, "its earlier try was applied");
+    assertSettled(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTabWhoseUpdateAnotherHasSettledIsToldAndDoesNotRunItAgainUnasked(boolean arrives) {
+    runInOutage(UPDATE, arrives);
+    String first = browser.openTab(client.url());
+    submit("Run", UPDATE, arrives ? "its earlier try was applied" : "Committed");
+    browser.switchTo(first);
+    browser.awaitText("#notices", "The update was applied");
+    browser.open(client.url());
+    submit("Run", UPDATE, "its earlier try was applied");
+    assertSettled(1);
+
+    browser.openTab(client.url());
+    submit("Run", UPDATE, "Committed");
+  }
+
+  @Test
+  void anUpdateThatEndsUnderAnotherTokenIsReportedAndNotRunAgainUnasked() {
+    Client root = cluster.gateway("root-token", List.of(), List.of()).token("root-token");
+    browser.open(root.url());
+    String hal = tokenOf(root, "hal", "write");
+    signIn(hal);
+    intercept("update", "(send) => new Promise((go) => window.go = go).then(send)");
+    submit("Run", UPDATE, "Running");
+    signIn(tokenOf(root, "ida", "write"));
+    browser.script("window.go()");
+    browser.awaitText("#notices", "another token was applied");
+    assertFalse(browser.texts("main").toString().contains("rdfs:label"));
+    signIn(hal);
+    browser.awaitText("#notices", "Committed as version");
+    browser.open(root.url());
+    submit("Run", UPDATE, "its earlier try was applied");
+    assertSettled(1);
+  }
+
+  @Test
+  void aSecondTabNeitherCancelsNorRepeatsAnUpdateThatIsOnItsWay() {
+    intercept("update", "(send) => new Promise((go) => window.go = go).then(send)");
+    submit("Run", UPDATE, "Running");
+    String first = browser.openTab(client.url());
+    browser.click("Find out");
+    browser.awaitText("#notices", "still running");
+    submit("Run", UPDATE, "still running");
+    String second = browser.switchTo(first);
+    browser.script("window.go()");
+    browser.awaitText("#outcome", "Committed");
+    browser.switchTo(second);
+    browser.awaitText("#notices", "The update was applied");
+    browser.open(client.url());
+    submit("Run", UPDATE, "its earlier try was applied");
+    assertSettled(1);
+  }
+
+  @Test
+  void anotherGatewaysPageDoesNotCancelARunningUpdate() {
+    load("a", numbered(3000));
+    submit("Run", ENDLESS.replace("SELECT *", "DELETE { ?a ?p ?b } WHERE"), "Running");
+    SmallCluster.await(() -> client.get("/queries").body().contains("DELETE"));
+    // This cluster's gateways do not know each other. Under another name, one has another storage.
+    browser.openTab(linkTo(client.url().replace("127.0.0.1", "localhost")));
+    browser.click("Find out");
+    browser.awaitText("#notices", "still running");
+    cancelOldest();
+  }
+
+  @Test
+  void anUpdateThatIsTooOldToSettleIsNotCalledUnapplied() {
+    runInOutage(UPDATE, true);
+    Object key =
+        browser.script(
+            "return JSON.parse(Object.entries(localStorage).find(([name]) => name.startsWith('unsettled'))[1]).key");
+    assertNotEquals(KeyDates.NONE, KeyDates.ofClientKey(key.toString()));
+    browser.open(client.url());
+    intercept(
+        "update",
+        "async () => Response.json({detail: 'too old', reason: 'IDEMPOTENCY_KEY_TOO_OLD'}, {status: 400})");
+    browser.script("window.confirm = (question) => !(window.question = question)");
+    submit("Run", UPDATE, "could not be settled");
+    assertTrue(browser.script("return window.question").toString().contains("too long ago"));
+    browser.awaitText("#notices", OPEN);
   }
 
   @Test

@@ -29,6 +29,7 @@ abstract class InBrowser extends OnSmallCluster {
 
   @BeforeEach
   void openConsole() {
+    browser.closeOtherTabs();
     browser.open(client.url());
     browser.script("sessionStorage.clear(); localStorage.clear()");
     browser.open(client.url());
