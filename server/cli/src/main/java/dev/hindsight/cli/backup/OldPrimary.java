@@ -25,7 +25,28 @@ final class OldPrimary {
    * does not give its cluster's level.
    */
   boolean fallsSilent() {
-    return BaseBackup.listing(client).path("level").asInt() >= Standby.LEVEL;
+    return isRecent(BaseBackup.listing(client));
+  }
+
+  /**
+   * Whether a cluster with this era is seen here that takes no writes, and will not {@linkplain
+   * #fallsSilent fall silent}.
+   */
+  boolean answersInRetirement(long era) {
+    try {
+      JsonNode listing = client.json(client.request("/stores"));
+      if (isRecent(listing) || !Backup.eras(listing).containsKey(era)) {
+        return false;
+      }
+      Standby state = new StandbyClient(client).status().state();
+      return state != null && state.following();
+    } catch (IOException | HindsightException noAnswer) {
+      return false;
+    }
+  }
+
+  private static boolean isRecent(JsonNode listing) {
+    return listing.path("level").asInt() >= Standby.LEVEL;
   }
 
   /** Makes its ledger refuse all later writes. One that is a standby itself refuses them anyway. */

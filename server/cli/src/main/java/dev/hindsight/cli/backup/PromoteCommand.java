@@ -1,5 +1,8 @@
 package dev.hindsight.cli.backup;
 
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.apache.commons.io.function.IORunnable;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
@@ -30,6 +33,9 @@ import picocli.CommandLine.Parameters;
 public final class PromoteCommand implements Callable<Integer> {
   private static final int TRIES_FOR_KEYS = 50;
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final Duration BRIEF_SILENCE = Duration.ofSeconds(5);
+  private static final String STILL_ANSWERS =
+      "the old primary runs 0.5.0 or earlier, or has not finished its upgrade from 0.4.0, so it may have gateways of that release, which go on answering from old data. Stop its gateways";
 
   @Mixin GatewayOptions gateway = new GatewayOptions();
 
@@ -60,7 +66,7 @@ public final class PromoteCommand implements Callable<Integer> {
 
   @Option(
       names = "--leave-primary",
-      description = "Do not contact the old primary, as in a drill. It goes on taking writes.")
+      description = "Do not stop the old primary, as in a drill. It goes on taking writes.")
   boolean leavePrimary;
 
   @Option(
@@ -94,7 +100,9 @@ public final class PromoteCommand implements Callable<Integer> {
       if (first.following()) {
         catchUp(standby);
       }
-      if (!leavePrimary) {
+      if (leavePrimary) {
+        requireNoneAnswersInRetirement(standby);
+      } else {
         takeOver(standby);
       }
     }
@@ -148,7 +156,7 @@ public final class PromoteCommand implements Callable<Integer> {
   private void takeOver(StandbyClient standby) throws IOException {
     StandbyClient.Status status = standby.status();
     Standby state = status.required();
-    List<String> addresses = primaryUrl == null ? status.primary() : List.of(primaryUrl);
+    List<String> addresses = addressesOfPrimary(status);
     if (addresses.isEmpty()) {
       System.err.println(
           "The old primary is not stopped, since its address is not known; give --primary.");
@@ -176,6 +184,29 @@ public final class PromoteCommand implements Callable<Integer> {
     } finally {
       clients.forEach(GatewayClient::close);
     }
+  }
+
+  private List<String> addressesOfPrimary(StandbyClient.Status status) {
+    return primaryUrl == null ? status.primary() : List.of(primaryUrl);
+  }
+
+  /** A primary that is left alone may have been retired by an earlier run, and not be stopped. */
+  private void requireNoneAnswersInRetirement(StandbyClient standby) throws IOException {
+    StandbyClient.Status status = standby.status();
+    List<CompletableFuture<Void>> checks = new ArrayList<>();
+    for (String url : addressesOfPrimary(status)) {
+      IORunnable check =
+          () -> {
+            try (GatewayClient client = connect(url)) {
+              Usage.require(
+                  !new OldPrimary(client.givingUpAfter(BRIEF_SILENCE))
+                      .answersInRetirement(status.required().era()),
+                  STILL_ANSWERS + ", such as the one at " + url + ", and run this again");
+            }
+          };
+      checks.add(CompletableFuture.runAsync(check.asRunnable(), Thread::startVirtualThread));
+    }
+    checks.forEach(Fiber::await);
   }
 
   private GatewayClient connect(String url) throws IOException {
@@ -211,9 +242,9 @@ public final class PromoteCommand implements Callable<Integer> {
     }
     Usage.require(
         fallsSilent,
-        "the old primary runs 0.5.0 or earlier, or has not finished its upgrade from 0.4.0, so it may have gateways of that release, which go on answering from old data. Stop its gateways"
+        STILL_ANSWERS
             + (state.following()
-                ? ", and then run this again with --leave-primary. The standby has all its writes, and neither cluster takes any until then"
+                ? ", and then run this again with --leave-primary added. The standby has all its writes, and neither cluster takes any until then"
                 : ""));
   }
 

@@ -2,7 +2,6 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -28,7 +27,6 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion leaves one cluster that takes writes, and that one has them all. */
 class PromotionTest extends OnTwoClusters {
@@ -202,7 +200,8 @@ class PromotionTest extends OnTwoClusters {
     attach();
     write(primary, 0).ok();
     try (MockServer earlier = Proxies.ofEarlierRelease(primary)) {
-      run(other, "promote", "--primary", earlier.address());
+      assertEquals(1, run(other, "promote", "--primary", earlier.address()));
+      assertEquals(1, run(other, "promote", "--primary", earlier.address(), "--leave-primary"));
     }
     assertFalse(
         write(other, 1).status() == 200 && primary.query("ASK { ?s ?p ?o }").status() == 200,
@@ -216,19 +215,19 @@ class PromotionTest extends OnTwoClusters {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void norDoesOneThatReturnsAfterThePromotion() throws Exception {
+  void promoteFailsWhileAReturnedPrimaryOfAnEarlierReleaseAnswers() throws Exception {
     attach();
     assertEquals(0, promoteAlone());
     write(other, 1).ok();
     try (MockServer earlier = Proxies.ofEarlierRelease(primary)) {
-      run(other, "promote", "--primary", earlier.address());
+      String address = "--primary=" + earlier.address();
+      // As in a drill, it has not been retired.
+      assertEquals(0, run(other, "promote", address, "--leave-primary"));
+      assertEquals(1, run(other, "promote", address));
+      assertEquals("409 STANDBY", write(primary, 2).problem());
+      assertEquals(1, run(other, "promote", address));
+      assertEquals(1, run(other, "promote", address, "--leave-primary"));
     }
-    assertEquals("409 STANDBY", write(primary, 2).problem());
-    assertNotEquals(
-        200,
-        primary.query("ASK { ?s ?p ?o }").status(),
-        "the old primary answers without the new one's write");
   }
 
   @Test
