@@ -76,6 +76,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Long updates](long-updates.md) | Conflicts are checked by graph, and an update that keeps losing can claim a turn. |
 | [The feed, apart from the version](pushed-feed.md) | Blocks are compressed once and pushed by one parent, and only a short tail rides with a version. Relays form one tier. |
 | [The feed and the batched writes, tested independently](feed-under-faults.md) | No wrong answer and no lost write. Three bugs were fixed, and a restarted member replays for long. |
+| [Dated idempotency keys](dated-keys.md) | The date replaces half of the key's hash, and one horizon stands for all that are forgotten. |
 | [How long ids and keys last](settled-writes.md) | For an age as well as a count, in packed arrays. |
 | [Storage layout](storage-layout.md) | A shard is layers of write-once segments, with a hashed dictionary and bitmaps that find keys. |
 | [Checked reads](checked-reads.md) | Data is read from private copies or checksummed pages, and never mapped. |

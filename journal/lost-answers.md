@@ -23,10 +23,24 @@ Only the last was built. The others were weighed on paper.
 | **Send an empty update under the key** | The ledger refuses a key with other content, and decides in one order. So either the empty update is refused, and the real one was applied, or it takes the key, and the real one never will be. |
 
 The last needs nothing new of the server, and no text. It writes no data, so the console does it unasked as soon as an answer is lost or an update is stopped.
-If that fails too, the update stays in the browser's storage, and its notice is drawn from that record: neither can outlive the other. The code is `unsettled.js`, and the test `ConsoleUpdatesTest`.
+If that fails too, the update stays in the browser's storage, and its notice is drawn from that record: neither can outlive the other. The code is `tries.js` and `unsettled.js`, and the test `ConsoleUpdatesTest`.
+
+## Tries from several pages
+
+"Not applied" was true of one try, and the user took it for the update. Another gateway's page has its own storage, and could have tried again under a new key. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| Mark the record when its link is clicked | A link can be copied, or opened in the background. The first page would also never learn the outcome. |
+| Send the text again under the same key, and make Find out only look | A stopped update could never be called not applied. |
+| **Count the tries in the key's last digits** | A page ends each key in turn with the empty update. It goes on past one that somebody had ended already, which `Hindsight-Repeat` tells it. No key after an applied one is ever used, so at most one try applies, whoever sends it. |
+
+A record that is not applied therefore stays too, unseen, so that the next Run goes on with its keys. The newest 200 settled records are kept.
 
 ## What it leaves
 
 - The console learns that the update was applied, but not as which version.
 - It tells the refusal by its words, since that has no code of its own.
-- A key is one user's, and the last 250,000 are kept. Asked as someone else, or too late, the cluster says "not applied". The console asks before it uses another token.
+- A gateway whose address is typed, and not followed from the link, knows of no earlier try.
+- A user who may no longer write is only told whether a key was used. If another page has ended that try, the console calls it applied, and sends nothing.
+- A key is one user's, and is [dated](dated-keys.md), so one that is asked about too late is refused, and the user must decide. The console asks before it uses another token.

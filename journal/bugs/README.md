@@ -10,6 +10,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Damage that leaves a valid file is not noticed](damage-that-leaves-a-valid-file.md)
 - [`salvage --discard` is refused after a late keeper](discard-refused-after-late-keeper.md)
 - [A keyed repeat applies twice once its key has been forgotten](expired-key-applies-twice.md)
+- [An undelete that was edited keeps the quads of a load that is undone afterwards](edited-undelete-keeps-an-undone-load.md)
 - [Fault runs that miss their limits on full cores](fault-seeds-not-yet-traced.md)
 - [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
@@ -19,6 +20,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
 - [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
 - [A primary of release 0.4.0 that returns after a promotion answers from old data](returning-old-release-answers.md)
+- [A majority of members that is started anew leaves the old majority answering](second-ledger-leaves-the-first-answering.md)
 - [A join on computed text with no ASCII letter or digit fails at an endpoint's cap](service-computed-key-without-ascii-fails-at-a-cap.md)
 - [A cold or starved cluster refused some requests late](starved-cluster-refuses-late.md)
 - [Searches are slow or refused for two minutes after a restart](text-indexes-are-not-saved.md)
@@ -120,6 +122,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The console hid what became of an update](console-hides-update-outcome.md)
 - [The console's link lacked the key of an update that was just sent](console-link-lacks-newest-key.md)
 - [The console promised that a repeat applies once, where it could not](console-repeat-applies-twice.md)
+- [The console applied an update again after another page had settled it](console-pages-disagree-on-an-update.md)
+- [A keyed repeat applied twice once its key had been forgotten](expired-key-applies-twice.md)
+- [`promote` finished while a retired primary of release 0.4.0 answered](returning-old-release-answers.md)
 - [The console called an applied update not applied](console-repeat-says-not-applied.md)
 - [The console kept the failure of a settled update, and ran it again](console-reruns-a-settled-update.md)
 - [Charts and downloads differed from their table](console-results-differ-from-the-table.md)
