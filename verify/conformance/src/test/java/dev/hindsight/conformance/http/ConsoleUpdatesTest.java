@@ -170,7 +170,7 @@ class ConsoleUpdatesTest extends InBrowser {
       throws IOException {
     runInOutage(UPDATE, arrives);
     write("ASK {}");
-    browser.open(linkTo(cluster.gateway().url()));
+    browser.open(linkToAnotherGateway());
     browser.awaitText("#notices summary", "INSERT DATA { [] rdfs:label");
     browser.screenshot("unsettled");
     browser.click("Find out");
@@ -182,20 +182,20 @@ class ConsoleUpdatesTest extends InBrowser {
     assertSettled(arrives ? 1 : 0);
   }
 
-  /** Cuts the page off, and gives the outage bar's link, for a gateway's address. */
-  private String linkTo(String gateway) {
+  /** Cuts the page off, and gives the outage bar's link. */
+  private String linkToAnotherGateway() {
     browser.awaitText("#health", "ready");
     browser.script("window.fetch = () => Promise.reject(new TypeError())");
     browser.awaitText("#outage a", "127.0.0.1:1");
     Object rest = browser.script("return document.querySelector('#outage a').hash");
-    return gateway + "/" + rest;
+    return cluster.gateway().url() + "/" + rest;
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void anUpdateThatWasRunAgainAtAnotherGatewayIsKnownAtTheFirst(boolean findsOutBefore) {
     runInOutage(UPDATE, false);
-    String link = linkTo(cluster.gateway().url());
+    String link = linkToAnotherGateway();
     if (findsOutBefore) {
       browser.open(client.url());
       browser.click("Find out");
@@ -266,15 +266,15 @@ class ConsoleUpdatesTest extends InBrowser {
   }
 
   @Test
-  void anotherGatewaysPageDoesNotCancelARunningUpdate() {
+  void findOutDoesNotCancelARunningUpdateThatNoTabHereWaitsFor() {
     load("a", numbered(3000));
-    submit("Run", ENDLESS.replace("SELECT *", "DELETE { ?a ?p ?b } WHERE"), "Running");
+    runInOutage(ENDLESS.replace("SELECT *", "DELETE { ?a ?p ?b } WHERE"), false);
+    browser.script("deliver()");
     SmallCluster.await(() -> client.get("/queries").body().contains("DELETE"));
-    // This cluster's gateways do not know each other. Under another name, one has another storage.
-    browser.openTab(linkTo(client.url().replace("127.0.0.1", "localhost")));
     browser.click("Find out");
     browser.awaitText("#notices", "still running");
     cancelOldest();
+    SmallCluster.await(() -> !client.get("/queries").body().contains("DELETE"));
   }
 
   @Test
