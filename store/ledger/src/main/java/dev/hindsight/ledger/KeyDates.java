@@ -26,9 +26,6 @@ public final class KeyDates {
 
   public static final String TOO_EARLY = "this Idempotency-Key is dated in the future, ";
 
-  /** How far apart two clocks may be that both count as right. */
-  public static final long SLACK_MILLIS = 60_000;
-
   private static final int DATE_BITS = 42;
 
   /** In the year 2109. Later dates count as this one. */

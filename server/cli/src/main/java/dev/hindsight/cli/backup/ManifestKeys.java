@@ -52,7 +52,6 @@ final class ManifestKeys {
     }
   }
 
-
   void setClock(long millis) {
     clock = millis;
   }
@@ -90,7 +89,6 @@ final class ManifestKeys {
       newest.forEach(this::addExpired);
     }
   }
-
 
   /** Notes that a store has been taken back to a version. */
   void rewind(long store, long version) {

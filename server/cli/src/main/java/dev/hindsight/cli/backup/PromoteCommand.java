@@ -1,8 +1,5 @@
 package dev.hindsight.cli.backup;
 
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import org.apache.commons.io.function.IORunnable;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
@@ -14,11 +11,14 @@ import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -1,8 +1,8 @@
 package dev.hindsight.gateway.http;
 
-import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.KeyDates;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.Map;

@@ -2,7 +2,6 @@ package dev.hindsight.gateway.write;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -13,6 +12,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.Write;
@@ -234,7 +234,9 @@ public final class IdempotencyKey {
   }
 
   private boolean hadOtherTarget(String target, boolean notesIt) {
-    String intent = KeyDates.withDate(TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target, date);
+    String intent =
+        KeyDates.withDate(
+            TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target, date);
     Writer writer = call.backend().writer();
     try {
       if (!notesIt) {

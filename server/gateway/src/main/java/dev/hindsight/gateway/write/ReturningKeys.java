@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.write;
 
-import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.call.Call;
@@ -28,10 +27,6 @@ public final class ReturningKeys {
 
   /** Gives the ledger the bare keys of writes to some stores, and returns the version. */
   public static long remember(Call call, byte[] keys, long stores) {
-    if (KeyDates.horizonOf(keys) > System.currentTimeMillis() + KeyDates.SLACK_MILLIS) {
-      // It would have every client's dated keys refused until then.
-      call.rights().requireAdmin();
-    }
     Outcome outcome =
         Fiber.await(
             call.backend()

@@ -1,8 +1,8 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.state.PackedMap.Packing;
 

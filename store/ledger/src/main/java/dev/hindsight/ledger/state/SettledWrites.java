@@ -1,8 +1,6 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.catalog.ReadSet;
-import java.util.concurrent.atomic.AtomicLong;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -10,6 +8,7 @@ import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Coverage;
+import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.RestoredKeys;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +53,9 @@ final class SettledWrites {
 
   /** Once so many keys are kept only for their future dates, no more such keys are taken. */
   static final int MOST_EARLY_KEYS = 10_000;
+
+  /** How far apart two clocks may be that both count as right. */
+  private static final long SLACK_MILLIS = 60_000;
 
   /** The one limit of releases before 0.4.0, for ids and for keys. */
   private static final int LEGACY_COUNT = 250_000;
@@ -175,7 +178,7 @@ final class SettledWrites {
               + "whether it has been used; look at the data, and send what it lacks with a new key."
               + " If the key is new, the client's clock is behind");
     }
-    return early.size() >= MOST_EARLY_KEYS && date > clock + KeyDates.SLACK_MILLIS
+    return early.size() >= MOST_EARLY_KEYS && date > clock + SLACK_MILLIS
         ? Outcome.Refused.invalid(
             KeyDates.TOO_EARLY
                 + "and the cluster has no room for more such keys; set the client's clock right")
@@ -255,8 +258,8 @@ final class SettledWrites {
   }
 
   /**
-   * As many as a restore can keep, with no marks, and a horizon for the rest. Restored ones count as
-   * the older.
+   * As many as a restore can keep, with no marks, and a horizon for the rest. Restored ones count
+   * as the older.
    */
   byte[] keysToSave(long version) {
     Encoder out = new Encoder();
@@ -319,7 +322,10 @@ final class SettledWrites {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** The keys that came with a range of versions, as a {@link KeyTable}. It has a horizon if some have expired. */
+  /**
+   * The keys that came with a range of versions, as a {@link KeyTable}. It has a horizon if some
+   * have expired.
+   */
   byte[] keysBetween(long after, long through) {
     Encoder out = new Encoder();
     for (PackedMap<KeyHash, KeyUse> table : List.of(restored, own)) {
@@ -517,11 +523,6 @@ final class SettledWrites {
     return readsDates ? key.date() : KeyDates.NONE;
   }
 
-  /** Whether it keeps more keys for their future dates than a cluster's writes can leave. */
-  boolean isFullOfEarlyKeys() {
-    return early.size() > MOST_KEYS + MOST_EARLY_KEYS;
-  }
-
   /** The version so many ticks before the last, or -1 if there have not been as many. */
   private long versionAgo(int ticks) {
     int at = versionsAtTicks.size() - 1 - ticks;
@@ -580,7 +581,8 @@ final class SettledWrites {
     ids.forEach((id, version) -> id.encode(out.signed(version)));
     out.number(restored.size() + own.size());
     forEachKey(
-        (key, use) -> out.fixed(key.high()).fixed(key.low()).number(use.marked).fixed(use.fingerprint));
+        (key, use) ->
+            out.fixed(key.high()).fixed(key.low()).number(use.marked).fixed(use.fingerprint));
   }
 
   /** Each format adds only to the end of a snapshot. */

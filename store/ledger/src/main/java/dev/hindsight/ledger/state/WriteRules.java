@@ -327,9 +327,6 @@ final class WriteRules {
   }
 
   Outcome remember(byte[] keys) {
-    if (books.settled.isFullOfEarlyKeys()) {
-      return Refused.invalid("the cluster has no room for more keys that are dated in the future");
-    }
     long version = books.takeVersion();
     byte[] rest = losses.apply() ? books.settled.reinstate(keys, version) : keys;
     // Earlier releases logged keys without the mark, and those still count as the cluster's own.

@@ -2,7 +2,6 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.openqa.selenium.WindowType;
 import com.sun.security.auth.module.UnixSystem;
 import dev.hindsight.conformance.Programs;
 import dev.hindsight.conformance.TestCluster;
@@ -19,6 +18,7 @@ import org.openqa.selenium.Dimension;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;

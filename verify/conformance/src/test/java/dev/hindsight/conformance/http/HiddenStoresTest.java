@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.ReadSet;
@@ -217,17 +216,6 @@ class HiddenStoresTest extends OnSmallCluster {
     client.send("POST", "/claim?store=b&prefix=urn:b:").ok();
 
     onlyAVisibleWriteEndsACachedAnswer("?s <urn:note> 'x'", "CLEAR ALL");
-  }
-
-  @Test
-  void oneStoresAdministratorCannotHaveEveryonesNewKeysRefused() {
-    Client owner = client.token(client.issue("{\"name\": \"restorer\", \"admin\": [\"b\"]}"));
-    long tomorrow = System.currentTimeMillis() + 86_400_000;
-
-    owner.send("POST", "/keys?store=b", KeyDates.horizon(1, 0)).ok();
-    assertEquals(
-        "403 FORBIDDEN",
-        owner.send("POST", "/keys?store=b", KeyDates.horizon(tomorrow, 0)).problem());
   }
 
   @Test

@@ -2,8 +2,6 @@ package dev.hindsight.faults.load;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Exchange;
@@ -21,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -155,7 +154,8 @@ final class Recorder {
   /** A UUID of version 7, so that the cluster never forgets that it was used. */
   private static String datedKey(long id) {
     long random = ThreadLocalRandom.current().nextLong() << Integer.SIZE >>> 2;
-    return new UUID(System.currentTimeMillis() << 16 | 0x7000, Long.MIN_VALUE | (random ^ id)).toString();
+    return new UUID(System.currentTimeMillis() << 16 | 0x7000, Long.MIN_VALUE | (random ^ id))
+        .toString();
   }
 
   Write write(int firstGateway, Change change, Repeat repeat) throws InterruptedException {
