@@ -15,14 +15,15 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoadBesideCopiesTest {
-  private static final long LIMIT_MILLIS = 900_000;
-
-  @Test
-  void aLoadLeavesCopiesOnlyAThirdOfItsTime(@TempDir Path folder) {
+  @ParameterizedTest
+  @CsvSource({"900000, 1, 300000", "11000, 0, 1000"})
+  void aLoadLeavesCopiesOnlyAThirdOfItsTimeAndLessIfThatIsShort(
+      long limitMillis, long leastMillis, long mostLeftMillis, @TempDir Path folder) {
     AtomicLong left = new AtomicLong(-1);
     CopyHolders holders =
         new CopyHolders() {
@@ -42,8 +43,8 @@ class LoadBesideCopiesTest {
       try (Inlet inserts = load.inserter()) {
         quads(RIGHT, 0, 300).forEach(inserts::add);
       }
-      Fiber.await(load.commit(Write.EMPTY, LIMIT_MILLIS));
+      Fiber.await(load.commit(Write.EMPTY, limitMillis));
     }
-    assertTrue(left.get() > 0 && left.get() <= LIMIT_MILLIS / 3, left + " ms");
+    assertTrue(left.get() >= leastMillis && left.get() <= mostLeftMillis, left + " ms");
   }
 }

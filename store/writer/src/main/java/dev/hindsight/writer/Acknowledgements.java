@@ -67,8 +67,9 @@ record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Lag
         answerMillis > ANSWER_MILLIS
             ? Math.min(answerMillis, LOAD_APPLYING_MILLIS)
             : PATIENCE_MILLIS;
+    long now = timers.nowMillis();
     Majorities.Limits limits =
-        new Majorities.Limits(timers.nowMillis() + patienceMillis, ANSWER_MILLIS);
+        new Majorities.Limits(now + patienceMillis, now + ANSWER_MILLIS, ANSWER_MILLIS);
     return new Confirmation(network, ledger, timers, laggards, version, shards, limits).run(known);
   }
 }

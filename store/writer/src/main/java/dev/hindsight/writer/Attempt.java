@@ -42,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   private static final long LAST_BACK_OFF_MILLIS = 200;
 
+  /** Enough for a copy to take in a small load, unless its gateway is short of CPU. */
+  private static final long LEAST_COPY_MILLIS = 1_000;
+
   /** One id of a write, once it is ready to commit. An unstaged write has no staging. */
   private record Round(@Nullable Staging staging, Catalog catalog, Command.Commit command) {
     long writtenStores() {
@@ -63,13 +66,20 @@ final class Attempt {
   private final Executor splitter;
   private final Consumer<SplitWrite> addition;
 
-  /** When its caller wants the answer. */
-  private final long endMillis;
+  /**
+   * Until then its rounds wait for serving copies to take it in. A copy can also fetch a load
+   * later, so most of the time is kept for the commit, which may have to outwait a split.
+   */
+  private final long lastCopyMillis;
 
   private final long answerMillis;
   private final long patienceMillis;
   private final long lastDeadlineMillis;
   private final long lastRaceMillis;
+
+  /** Until then it waits for nodes that are only late, also once its patience has run out. */
+  private final long lateMillis;
+
   private long deadlineMillis;
   private long lastOfferMillis;
 
@@ -109,12 +119,13 @@ final class Attempt {
     this.addition = addition;
     this.patienceMillis = patienceMillis;
     long now = timers.nowMillis();
-    endMillis = now + limitMillis;
+    lastCopyMillis = now + Math.min(limitMillis / 3, Math.max(LEAST_COPY_MILLIS, limitMillis - ANSWER_MILLIS));
     deadlineMillis = now + patienceMillis;
     // An offer needs time for its answer, so a small write gets no second one.
     lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
     lastDeadlineMillis = Math.max(deadlineMillis, lastOfferMillis);
     lastRaceMillis = now + ANSWER_MILLIS;
+    lateMillis = Math.min(lastRaceMillis, now + limitMillis);
   }
 
   /** The time that a load has lost to a change of the layout is no sign of a store that is down. */
@@ -123,8 +134,8 @@ final class Attempt {
   }
 
   /**
-   * Nor is losing a graph's home to another write, or a round to a silent leader, and long waits
-   * would only cost it chances.
+   * Losing a graph's home to another write, or a round to a silent leader, is no sign of a store
+   * that is down, and long waits would only cost it chances.
    */
   private void raceAgain() {
     long renewed = Math.min(timers.nowMillis() + patienceMillis, lastRaceMillis);
@@ -133,13 +144,13 @@ final class Attempt {
   }
 
   /**
-   * Nor is a node that is only late, until a call to it fails. Repeats a step later, unless that
-   * has gone on for as long as an answer may take.
+   * A node that is only late is not down until a call to it fails. Repeats a step later, unless
+   * that has gone on for as long as an answer may take.
    */
   private boolean outwaits(@Nullable Outcome outcome, Runnable step) {
     if (!isRefusal(outcome, Outcome.Reason.LATE)
         || isCancelled()
-        || timers.nowMillis() >= lastRaceMillis) {
+        || timers.nowMillis() >= lateMillis) {
       return false;
     }
     timers.after(LAST_BACK_OFF_MILLIS, step);
@@ -233,13 +244,10 @@ final class Attempt {
   }
 
   private void stage(SplitWrite split, WriteId id, Catalog catalog, List<ShardBatch> carried) {
-    Staging staging =
-        new Staging(
-            shared.network, timers, split, id, new Majorities.Limits(deadlineMillis, answerMillis));
+    Staging staging = new Staging(shared.network, timers, split, id, limits());
     CompletableFuture<List<Holder>> staged = staging.start();
     if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
-      // A copy can also fetch the load later, so most of the time is kept for the commit.
-      long spareMillis = Math.max(0, endMillis - timers.nowMillis()) / 3;
+      long spareMillis = Math.max(0, lastCopyMillis - timers.nowMillis());
       CompletableFuture<?> expected = shared.copies.expect(carried, spareMillis);
       staged = staged.thenCompose(holders -> expected.thenApply(_ -> holders));
     }
@@ -257,6 +265,10 @@ final class Attempt {
                 retry(HindsightException.of(failure));
               }
             });
+  }
+
+  private Majorities.Limits limits() {
+    return new Majorities.Limits(deadlineMillis, lateMillis, answerMillis);
   }
 
   private void admit(Layout layout, long stores) {
@@ -435,7 +447,7 @@ final class Attempt {
     }
     // A first refusal may only mean an old catalog, however long it took to come.
     if (cause.code() == ErrorCode.OVERLOADED
-        || (timers.nowMillis() >= deadlineMillis
+        || (!limits().allowAnotherTry(timers.nowMillis(), cause instanceof Majorities.Late)
             && (rounds > 0 || cause.code() == ErrorCode.STORE_UNREACHABLE))) {
       recallOrGiveUp(cause);
     } else if (rounds++ == 0) {

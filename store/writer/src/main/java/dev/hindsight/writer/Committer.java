@@ -53,7 +53,13 @@ public final class Committer {
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
   public CompletableFuture<Long> commit(Write write) {
-    return commit(write, _ -> {}, PATIENCE_MILLIS, ANSWER_MILLIS, Runnable::run);
+    return commit(write, ANSWER_MILLIS);
+  }
+
+  /** Commits such a write for a caller that has so much time left. */
+  CompletableFuture<Long> commit(Write write, long leftMillis) {
+    return commit(
+        write, _ -> {}, PATIENCE_MILLIS, Math.min(leftMillis, ANSWER_MILLIS), Runnable::run);
   }
 
   /**

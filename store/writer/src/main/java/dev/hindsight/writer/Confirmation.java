@@ -99,10 +99,11 @@ final class Confirmation {
   }
 
   private @Nullable Void retry(Throwable failure) {
-    if (timers.nowMillis() < limits.deadlineMillis()) {
+    HindsightException cause = HindsightException.of(failure);
+    if (limits.allowAnotherTry(timers.nowMillis(), cause instanceof Majorities.Late)) {
       timers.after(RETRY_MILLIS, this::askCurrentVoters);
     } else {
-      giveUp(HindsightException.of(failure).getMessage());
+      giveUp(cause.getMessage());
     }
     return null;
   }

@@ -27,7 +27,16 @@ final class Majorities {
     SPARE,
     AWAITED,
     DONE,
+    /** It has failed, but is up. See {@link ReplicaWait#isLate}. */
+    LATE,
     FAILED
+  }
+
+  /** A shard has no majority yet, though enough of its voters are up. */
+  static final class Late extends HindsightException {
+    private Late(HindsightException lack) {
+      super(lack.code(), lack.getMessage());
+    }
   }
 
   /**
@@ -63,9 +72,14 @@ final class Majorities {
 
   /**
    * @param deadlineMillis after it, a voter that has failed is not asked again
+   * @param lateMillis until then, one that is only late is asked again nevertheless
    * @param answerMillis how long a voter that is alive may take
    */
-  record Limits(long deadlineMillis, long answerMillis) {}
+  record Limits(long deadlineMillis, long lateMillis, long answerMillis) {
+    boolean allowAnotherTry(long nowMillis, boolean late) {
+      return nowMillis < deadlineMillis || (late && nowMillis < lateMillis);
+    }
+  }
 
   private final Network network;
   private final Timers timers;
@@ -167,13 +181,16 @@ final class Majorities {
   }
 
   private void failed(Vote vote, int voter, HindsightException cause) {
-    boolean hopeless;
+    int up;
+    int late;
     synchronized (this) {
-      vote.answers[voter] = Answer.FAILED;
-      hopeless = vote.answers.length - vote.count(Answer.FAILED) < vote.shard.majority();
+      vote.answers[voter] = ReplicaWait.isLate(cause) ? Answer.LATE : Answer.FAILED;
+      up = vote.answers.length - vote.count(Answer.FAILED);
+      late = vote.count(Answer.LATE);
     }
-    if (hopeless) {
-      reached.completeExceptionally(noMajority(layout, vote.shard, cause));
+    if (up - late < vote.shard.majority()) {
+      HindsightException lack = noMajority(layout, vote.shard, cause);
+      reached.completeExceptionally(up < vote.shard.majority() ? lack : new Late(lack));
     } else if (!reached.isDone()) {
       askSpares(vote);
       // The voter that is still awaited may be paused, while this one is only restarting.
@@ -183,7 +200,8 @@ final class Majorities {
 
   private void askAgain(Vote vote, int voter) {
     synchronized (this) {
-      if (reached.isDone() || timers.nowMillis() >= limits.deadlineMillis) {
+      if (reached.isDone()
+          || !limits.allowAnotherTry(timers.nowMillis(), vote.answers[voter] == Answer.LATE)) {
         return;
       }
       vote.answers[voter] = Answer.AWAITED;

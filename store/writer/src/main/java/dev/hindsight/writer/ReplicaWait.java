@@ -22,9 +22,13 @@ public final class ReplicaWait {
   }
 
   public void heard(String node, HindsightException failure) {
-    hopeful |=
-        (failure.code() == ErrorCode.NOT_READY || failure.code() == ErrorCode.OVERLOADED)
-            && shard.voters().contains(node);
+    hopeful |= isLate(failure) && shard.voters().contains(node);
+  }
+
+  /** Whether a replica that has failed a request is up, and only busy or getting ready. */
+  public static boolean isLate(Throwable failure) {
+    ErrorCode code = HindsightException.of(failure).code();
+    return code == ErrorCode.NOT_READY || code == ErrorCode.OVERLOADED;
   }
 
   /** Says whether to ask them all again, and if so, first blocks for a moment. */

@@ -39,7 +39,7 @@ public final class Writer implements AutoCloseable {
     this(network, ledger, CopyHolders.NONE, scratch);
   }
 
-  /** The same in a cluster with serving copies. */
+  /** A writer for a cluster with serving copies. */
   public Writer(Network network, LedgerClient ledger, CopyHolders copies, Path scratch) {
     this.ledger = ledger;
     committer =
@@ -62,7 +62,12 @@ public final class Writer implements AutoCloseable {
     return write(write, committer::commit);
   }
 
-  /** The same, and however small it is, it waits for its stores as a load does, within a limit. */
+  /** Like {@link #write(Write)}, but it outwaits late replicas only while its caller has time. */
+  public CompletableFuture<Long> write(Write write, long leftMillis) {
+    return write(write, small -> committer.commit(small, leftMillis));
+  }
+
+  /** Commits a write that waits for its stores as a load does, however small, within a limit. */
   public CompletableFuture<Long> writeAsLoad(Write write, long limitMillis) {
     long millis = Math.min(BulkLoad.PATIENCE_MILLIS, limitMillis);
     return write(write, small -> committer.commit(small, _ -> {}, millis, millis, Runnable::run));
@@ -122,7 +127,7 @@ public final class Writer implements AutoCloseable {
     return claim(claim, "");
   }
 
-  /** The same under an idempotency key. */
+  /** Claims a prefix under an idempotency key. */
   public CompletableFuture<Long> claim(GraphHomes.Claim claim, String key) {
     return claims.claim(List.of(claim), Write.EMPTY.withIdempotencyKey(key));
   }

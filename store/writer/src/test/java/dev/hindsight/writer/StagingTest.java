@@ -47,7 +47,7 @@ class StagingTest {
             Timers.SYSTEM,
             new SplitWrite(catalog, write),
             new WriteId(0, 1, 1),
-            new Majorities.Limits(0, answerMillis))
+            new Majorities.Limits(0, 0, answerMillis))
         .start();
 
     assertEquals(List.of(answerMillis), network.timeoutsMillis());

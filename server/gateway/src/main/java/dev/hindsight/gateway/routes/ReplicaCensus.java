@@ -6,6 +6,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.ReplicaWait;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.HashMap;
 import java.util.List;
@@ -60,8 +61,9 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
   }
 
   /**
-   * Whether a shard of a store has too few voters left for a write. Only those that fail a probe or
-   * answer no ping count as lost, since a slow one may just be busy. It does not fail.
+   * Whether a shard of a store has too few voters left for a write. Only those that cannot be
+   * reached or answer no ping count as lost. A slow one may just be busy, and one that is not ready
+   * may be opening the halves of a split. It does not fail.
    */
   public static CompletableFuture<Boolean> isDown(Network network, Layout layout, int store) {
     CompletableFuture<Boolean> down = CompletableFuture.completedFuture(false);
@@ -71,7 +73,7 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
         left =
             left.thenCombine(
                 ask(network, new Replica(shard.id(), voter))
-                    .handle((_, failure) -> failure == null ? 1 : 0)
+                    .handle((_, failure) -> failure == null || ReplicaWait.isLate(failure) ? 1 : 0)
                     .completeOnTimeout(
                         network.isSilent(voter) ? 0 : 1, BRIEF_PROBE_MILLIS, TimeUnit.MILLISECONDS),
                 Integer::sum);

@@ -253,7 +253,7 @@ public final class Commits {
     CommitDelay delay = call.backend().admission().writes().delay();
     delay.began(call, System.nanoTime());
     try {
-      return decide(() -> call.backend().writer().write(whole));
+      return decide(() -> call.backend().writer().write(whole, call.deadline().remainingMillis()));
     } finally {
       delay.ended(call, System.nanoTime());
     }

@@ -37,7 +37,10 @@ final class Presence {
   /** In ascending order. */
   enum Verdict {
     NO,
-    /** Its answer is overdue, but the call has not failed yet. */
+    /**
+     * Its answer is overdue, but the call has not failed yet. Or it answers, and has yet to open
+     * the shard or to catch up.
+     */
     LATE,
     UNKNOWN,
     YES
@@ -160,7 +163,7 @@ final class Presence {
       return Verdict.YES;
     }
     if (Math.max(node.heardMicros, node.failedMicros) >= sinceMicros) {
-      return Verdict.NO;
+      return node.heardMicros > node.failedMicros ? Verdict.LATE : Verdict.NO;
     }
     if (!isOverdue(node)) {
       return Verdict.UNKNOWN;
