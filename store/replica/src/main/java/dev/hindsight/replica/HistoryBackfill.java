@@ -84,6 +84,11 @@ final class HistoryBackfill {
     return !lenders.isEmpty();
   }
 
+  /** Whether all the history that may still come is in other folders of this node. */
+  boolean awaitsOnlyThisNode() {
+    return lenders.all().keySet().stream().allMatch(lender -> peers.isSelf(lender.node()));
+  }
+
   /** Whether it has copied a peer's data, and has yet to fetch what the peers that answer have. */
   boolean isRefilling() {
     return refills.get() > 0;

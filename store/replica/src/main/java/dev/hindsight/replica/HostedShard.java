@@ -37,6 +37,9 @@ final class HostedShard {
   private static final long FIRST_BACK_OFF_MILLIS = 50;
   private static final long LAST_BACK_OFF_MILLIS = 5_000;
 
+  /** A half that does not serve by then is in trouble, which its node's state should show. */
+  private static final long LONGEST_BIRTH_MILLIS = 30_000;
+
   /** One incarnation and its open folder. */
   record Life(Replica replica, LocalShard disk) {}
 
@@ -51,6 +54,7 @@ final class HostedShard {
   private Layout layout;
   private volatile @Nullable Life life;
   private volatile String trouble = "joining";
+  private volatile long newbornUntilMillis = Long.MIN_VALUE;
 
   /** If it then gets another incarnation, an operator has chosen to go on without its commits. */
   private boolean hasFenced;
@@ -74,6 +78,16 @@ final class HostedShard {
 
   void start() {
     Thread.ofPlatform().daemon().name("shard-" + shard).start(this::run);
+  }
+
+  /** Notes that it has just been split off from a shard that serves on this node. */
+  void noteBirth() {
+    newbornUntilMillis = world.timers().nowMillis() + LONGEST_BIRTH_MILLIS;
+  }
+
+  /** Whether that was a short while ago, and it has not failed since. */
+  boolean isNewborn() {
+    return world.timers().nowMillis() < newbornUntilMillis;
   }
 
   /** Null while the folder is being opened. */
@@ -135,6 +149,7 @@ final class HostedShard {
       } catch (IOException | RuntimeException | Error failure) {
         cause = HindsightException.of(failure);
       }
+      newbornUntilMillis = Long.MIN_VALUE;
       if (!stopping.isDone()) {
         trouble = "failed: " + cause.getMessage();
         LOG.warn("shard id {} starts again: {}", shard, cause.getMessage(), cause.getCause());

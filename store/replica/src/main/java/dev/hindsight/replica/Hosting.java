@@ -43,6 +43,9 @@ final class Hosting implements AutoCloseable {
   private volatile int[] ids = {};
   private volatile @Nullable Layout followed;
 
+  /** Ends the running wait for a new layout, if that is a long one. */
+  private volatile CompletableFuture<Boolean> doubt = new CompletableFuture<>();
+
   Hosting(Surroundings world, ShardFolders folders, Keeper keeper) {
     this.world = world;
     this.folders = folders;
@@ -64,7 +67,7 @@ final class Hosting implements AutoCloseable {
     List<String> awaited = new ArrayList<>();
     for (Shard shard : layout.shardsOn(world.network().self())) {
       HostedShard hosted = get(shard.id());
-      if (hosted != null && !shard.retired() && !isServing(shard)) {
+      if (hosted != null && !shard.retired() && !isServing(shard.id()) && !isBeingBorn(shard)) {
         awaited.add("shard %s (%s)".formatted(layout.nameOf(shard), hosted.status().state()));
       } else if (hosted != null && !shard.retired() && hosted.isRefilling()) {
         // It serves already, but whoever replaces nodes in turn must not go on to the next yet.
@@ -80,6 +83,16 @@ final class Hosting implements AutoCloseable {
     return String.join(", ", awaited);
   }
 
+  /**
+   * Whether it is a half of a shard that this node has served up to the split, and still answers
+   * from. Such a node has missed nothing, and a run of splits would otherwise keep it from ever
+   * being ready.
+   */
+  private boolean isBeingBorn(Shard half) {
+    HostedShard hosted = get(half.id());
+    return hosted != null && hosted.isNewborn() && isServing(half.parent());
+  }
+
   private long epoch() {
     Layout layout = followed;
     return layout == null ? -1 : layout.epoch();
@@ -90,14 +103,37 @@ final class Hosting implements AutoCloseable {
     return shard >= 0 && shard < known.length ? known[shard] : null;
   }
 
+  /** Any shard of the layout that it follows. */
+  @Nullable Shard find(int shard) {
+    Layout layout = followed;
+    return layout != null && shard >= 0 && shard < layout.shards().size()
+        ? layout.shard(shard)
+        : null;
+  }
+
   /** Whether a shard was split or dropped, and is no longer here to be read. */
   boolean hasLetGo(int shard) {
-    Layout layout = followed;
-    return get(shard) == null
-        && layout != null
-        && shard >= 0
-        && shard < layout.shards().size()
-        && layout.shard(shard).retired();
+    Shard known = find(shard);
+    return get(shard) == null && known != null && known.retired();
+  }
+
+  /**
+   * Hears of a request for a shard that it does not host. The member at which it waits for a new
+   * layout may be paused, so it asks anew. It does not block.
+   */
+  void doubtLayout() {
+    doubt.complete(true);
+  }
+
+  private Layout awaitLayout(long waitMillis) {
+    CompletableFuture<Boolean> doubted = new CompletableFuture<>();
+    doubt = doubted;
+    CompletableFuture<Layout> answer = world.ledger().layout(epoch(), waitMillis);
+    if (waitMillis > RETRY_MILLIS) {
+      Fiber.await(CompletableFuture.anyOf(answer, doubted));
+      answer = answer.isDone() ? answer : world.ledger().layout(epoch(), 0);
+    }
+    return Fiber.await(answer);
   }
 
   /** Of the shards that it hosts, and perhaps of some that it has stopped. Not to be changed. */
@@ -126,10 +162,12 @@ final class Hosting implements AutoCloseable {
     long waitMillis = LAYOUT_WAIT_MILLIS;
     for (long pause = 0; !HostedShard.completes(closed, pause); pause = RETRY_MILLIS) {
       try {
-        Layout layout = Fiber.await(world.ledger().layout(epoch(), waitMillis));
+        Layout layout = awaitLayout(waitMillis);
         // A store mostly holds a change a moment after it is made, and then folders can go.
         waitMillis =
-            layout.epoch() > epoch() ? RETRY_MILLIS : Math.min(4 * waitMillis, LAYOUT_WAIT_MILLIS);
+            layout.epoch() > epoch() || doubt.isDone()
+                ? RETRY_MILLIS
+                : Math.min(4 * waitMillis, LAYOUT_WAIT_MILLIS);
         if (keeper.notes() == null) {
           Fiber.await(keeper.open());
         }
@@ -176,8 +214,10 @@ final class Hosting implements AutoCloseable {
                 () -> otherHalfGoesFirst(layout, shard),
                 layout,
                 shard.id());
+        if (isServing(shard.parent()) && shard.id() >= before.shards().size()) {
+          hosted.noteBirth();
+        }
         hosted.start();
-
         next[shard.id()] = hosted;
       }
     }
@@ -240,11 +280,11 @@ final class Hosting implements AutoCloseable {
     return shard.retired()
         && childrenOf(layout, shard)
             .filter(this::isHere)
-            .allMatch(child -> isServing(child) || isSuperseded(layout, child));
+            .allMatch(child -> isServing(child.id()) || isSuperseded(layout, child));
   }
 
-  private boolean isServing(Shard shard) {
-    HostedShard hosted = get(shard.id());
+  private boolean isServing(int shard) {
+    HostedShard hosted = get(shard);
     return hosted != null && hosted.status().isServing();
   }
 

@@ -277,7 +277,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
   @Override
   public CompletableFuture<Void> syncCaughtUp(List<String> nodes) {
-    return past.awaitLenders(nodes).thenCompose(_ -> syncData(nodes));
+    return CompletableFuture.allOf(past.awaitLenders(nodes), syncData(nodes));
   }
 
   private CompletableFuture<Void> syncData(List<String> nodes) {

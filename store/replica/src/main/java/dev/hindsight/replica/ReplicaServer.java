@@ -1,6 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.FirstEra;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -209,6 +210,12 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       if (hosting.hasLetGo(shard)) {
         throw new HindsightException(ErrorCode.VERSION_GONE, "version " + version + " is gone");
       }
+      Shard half = hosting.find(shard);
+      HostedShard.Life parent = half == null ? null : standIn(half, lastCommit);
+      if (half != null && parent != null) {
+        parent.replica().require(history);
+        return view(parent, version).thenApply(whole -> new RangeView(whole, half));
+      }
       HostedShard.Life life = lifeOf(shard);
       life.replica().require(history);
       life.replica().noteRead();
@@ -232,6 +239,23 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     } catch (HindsightException refusal) {
       return CompletableFuture.failedFuture(refusal);
     }
+  }
+
+  /**
+   * The parent of a half that does not serve yet, if it has just the commits that a read wants. So
+   * no query waits for the halves of a split to open.
+   */
+  private HostedShard.@Nullable Life standIn(Shard half, long lastCommit) {
+    if (half.parent() == Shard.NO_PARENT || half.bornVersion() != lastCommit || half.isDropped()) {
+      return null;
+    }
+    Replica own = replicaOf(half.id());
+    HostedShard.Life parent = own != null && own.isServing() ? null : findLife(half.parent());
+    return parent != null
+            && parent.replica().hasApplied(lastCommit)
+            && parent.disk().applied() == lastCommit
+        ? parent
+        : null;
   }
 
   @Override
@@ -263,6 +287,9 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     HostedShard.Life life = findLife(shard);
     if (life == null) {
       HostedShard hosted = hosting.get(shard);
+      if (hosted == null) {
+        hosting.doubtLayout();
+      }
       throw new HindsightException(
           ErrorCode.NOT_READY,
           "shard id %d is not open on %s%s"

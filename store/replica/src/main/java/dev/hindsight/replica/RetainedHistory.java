@@ -151,11 +151,18 @@ final class RetainedHistory {
     return Blocking.run(threads, () -> changes.sealThrough(through));
   }
 
-  /** Gives a replica that has copied its data a moment to fetch the history too. It never fails. */
+  /**
+   * Gives a replica that has copied a peer's data a moment to fetch the history too. A half only
+   * begins to fetch its parent's, since all writes to the shard wait for it. It never fails.
+   */
   CompletableFuture<?> awaitLenders(List<String> nodes) {
-    return backfill.awaitsLender()
-        ? briefly(backfill.advance(nodes))
-        : CompletableFuture.completedFuture(true);
+    if (backfill.awaitsLender()) {
+      CompletableFuture<Void> pass = backfill.advance(nodes);
+      if (!backfill.awaitsOnlyThisNode()) {
+        return briefly(pass);
+      }
+    }
+    return CompletableFuture.completedFuture(true);
   }
 
   /**

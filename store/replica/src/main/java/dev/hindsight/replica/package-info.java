@@ -22,8 +22,8 @@
  *       are checked at every start, and in turn while it runs.
  *   <li>Its disk is full: It refuses writes and goes on answering, until 16 MiB of its peers'
  *       commits wait for the disk.
- *   <li>Its shard is split: Each half serves at once, more slowly until it has rewritten the
- *       parent's files.
+ *   <li>Its shard is split: The parent answers for each half until that has opened. A half is
+ *       slower until it has rewritten the parent's files.
  *   <li>It is dropped from a shard: It deletes the shard's folder, once its successors have the
  *       data and have fetched its history.
  *   <li>Its store is waived or fenced: It gets no incarnation, and does not open its folder.

@@ -145,12 +145,24 @@ final class LocalCluster implements AutoCloseable {
     servers.remove(node).close();
   }
 
-  /** Everything that a node holds at the newest version, once it answers. */
+  /** Everything that a node holds at the newest version, once its shards serve. */
   Set<Quad> content(String node) {
     return content(server(node), node, ledger.latest());
   }
 
   static Set<Quad> content(ReplicaServer server, String node, Catalog catalog) {
+    for (Shard shard : catalog.layout().shardsOn(node)) {
+      await(
+          () ->
+              shard.retired()
+                  || server.status().stream()
+                      .anyMatch(status -> status.shard() == shard.id() && status.isServing()));
+    }
+    return answers(server, node, catalog);
+  }
+
+  /** What a node gives to queries, which it may do before each of its shards serves. */
+  static Set<Quad> answers(ReplicaServer server, String node, Catalog catalog) {
     Set<Quad> quads = new HashSet<>();
     for (Shard shard : catalog.layout().shardsOn(node)) {
       if (!shard.retired()) {

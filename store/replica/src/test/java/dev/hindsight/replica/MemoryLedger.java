@@ -41,6 +41,11 @@ final class MemoryLedger implements LedgerClient {
 
   final AtomicInteger barriers = new AtomicInteger();
 
+  /** Whether a wait of over a second for a new layout never ends, as at a paused member. */
+  volatile boolean holdsLongPolls;
+
+  final AtomicInteger heldPolls = new AtomicInteger();
+
   /** By node. */
   final Map<String, Replicas> recipients = new ConcurrentHashMap<>();
 
@@ -135,6 +140,10 @@ final class MemoryLedger implements LedgerClient {
 
   @Override
   public synchronized CompletableFuture<Layout> layout(long knownEpoch, long waitMillis) {
+    if (holdsLongPolls && waitMillis > 1_000) {
+      heldPolls.incrementAndGet();
+      return new CompletableFuture<>();
+    }
     Layout layout = latest().layout();
     return layout.epoch() > knownEpoch
         ? CompletableFuture.completedFuture(layout)

@@ -22,6 +22,7 @@ import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.ReplicaWait;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.LoggedChange;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -83,8 +84,19 @@ class RetainedChangesTest {
                 .anyMatch(mark -> mark.backup() == 7 && mark.through() == cleared));
   }
 
+  /** Like a gateway, it waits for a replica whose history is still being copied. */
   private byte[] ask(String node, int shard, ReplicaRequest request) {
-    return Fiber.await(reader.call(node, Service.REPLICA, request.encode(shard), 30_000));
+    ReplicaWait wait = new ReplicaWait(cluster.ledger.latest().layout().shard(shard));
+    while (true) {
+      try {
+        return Fiber.await(reader.call(node, Service.REPLICA, request.encode(shard), 30_000));
+      } catch (HindsightException failure) {
+        wait.heard(node, failure);
+        if (!wait.pause()) {
+          throw failure;
+        }
+      }
+    }
   }
 
   private void replay(String node, Shard shard, Set<Quad> state) {
