@@ -65,6 +65,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -128,7 +129,12 @@ public final class Gateway implements AutoCloseable {
             network,
             new RemoteEndpoints(fetcher, workers),
             QueryEngine.Limits.DEFAULT,
-            settings.scratch());
+            settings.scratch(),
+            () ->
+                ledger
+                    .snapshot()
+                    .thenApply(now -> Optional.of(now.layout()))
+                    .exceptionally(_ -> Optional.empty()));
 
     admission =
         new Admission(

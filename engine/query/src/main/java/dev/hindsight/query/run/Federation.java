@@ -1,14 +1,19 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.prune.KeyFilters;
 import dev.hindsight.wire.Network;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * What all runs of one gateway share.
  *
+ * @param layouts gives the layout as it is now, or nothing. It does not fail
  * @param memory the runs' share of the gateway's
  * @param scratch a folder for temporary files
  */
@@ -17,6 +22,7 @@ record Federation(
     Endpoints endpoints,
     QueryEngine.Limits limits,
     Replicas replicas,
+    Supplier<CompletableFuture<Optional<Layout>>> layouts,
     KeyFilters filters,
     MemoryAccount memory,
     Path scratch) {}

@@ -1,5 +1,6 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -21,6 +22,9 @@ import dev.hindsight.wire.Network;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -73,12 +77,28 @@ public final class QueryEngine {
 
   /** An engine that keeps its notes on long results in the folder {@code scratch}. */
   public QueryEngine(Network network, Endpoints endpoints, Limits limits, Path scratch) {
+    this(
+        network, endpoints, limits, scratch, () -> CompletableFuture.completedFuture(Optional.empty()));
+  }
+
+  /**
+   * An engine whose queries follow a shard that moves while they run.
+   *
+   * @param layouts gives the layout as it is now, or nothing. It does not fail
+   */
+  public QueryEngine(
+      Network network,
+      Endpoints endpoints,
+      Limits limits,
+      Path scratch,
+      Supplier<CompletableFuture<Optional<Layout>>> layouts) {
     federation =
         new Federation(
             network,
             endpoints,
             limits,
             new Replicas(network),
+            layouts,
             new KeyFilters(network),
             MemoryAccount.PROCESS.share(limits.totalBytes()),
             scratch);

@@ -6,6 +6,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -150,6 +151,14 @@ final class Replicas {
       return nodes;
     }
 
+    /** The mask of those that a shard no longer has. */
+    long goneFrom(Shard now) {
+      return IntStream.range(0, nodes.length)
+          .filter(i -> !now.nodes().contains(nodes[i].name))
+          .mapToLong(i -> 1L << i)
+          .sum();
+    }
+
     /** The index of the best replica that is not in a mask, or -1. */
     int best(long excluded, long now) {
       if (excluded == 0 && ++requests % REQUESTS_PER_PROBE == 0) {
@@ -245,6 +254,18 @@ final class Replicas {
         byShard[shard.id()] = replicas;
       }
       return replicas;
+    }
+
+    /** Some replicas, at the same indexes, followed by the other nodes that a shard has now. */
+    Holders widened(Holders known, Shard now) {
+      Node[] all =
+          Stream.concat(
+                  Arrays.stream(known.nodes),
+                  now.nodes().stream().map(name -> nodes.computeIfAbsent(name, this::newNode)))
+              .distinct()
+              .limit(Long.SIZE - 1)
+              .toArray(Node[]::new);
+      return new Holders(all, known.near, all.length);
     }
 
     /** Notes a request that is about to be sent. */

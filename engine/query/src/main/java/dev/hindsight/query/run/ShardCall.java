@@ -2,6 +2,7 @@ package dev.hindsight.query.run;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -18,6 +19,7 @@ import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One fragment on one shard. It asks another replica when the first fails or is slow, and reads on
  * from the one that answers first. If that one fails or falls silent midway, another starts afresh,
- * and the rows that have been {@link Delivered} are left out.
+ * and the rows that have been {@link Delivered} are left out. If all fail, it looks
+ * whether the shard has moved since the query's snapshot.
  */
 final class ShardCall {
   private static final long HEDGE_NANOS = 20_000_000;
@@ -73,10 +76,17 @@ final class ShardCall {
   private final Fragment fragment;
   private final byte[] request;
   private final Replicas.View view;
-  private final Replicas.Holders replicas;
   private final List<Attempt> attempts = new ArrayList<>(1);
 
   private final ArrivedPages arrived;
+  private Replicas.Holders replicas;
+
+  /** The mask of the replicas that the shard has left since the query's snapshot. */
+  private long gone;
+
+  /** The layout of a moment after all replicas had failed to give the page that is wanted. */
+  private @Nullable CompletableFuture<Optional<Layout>> newLayout;
+
   private long startNanos;
   private long wantedNanos;
   private long sentNanos;
@@ -275,7 +285,7 @@ final class ShardCall {
                 && requireNonNull(delivered).isComplete()
                 && replicas.nodes()[chosen].silenceNanos(now) > patience / 2);
     if (worthIt
-        && Long.bitCount(tried) < replicas.nodes().length
+        && Long.bitCount(tried | gone) < replicas.nodes().length
         && (view.takeHedge() || isUnheard(now))) {
       askAnother(now);
     }
@@ -310,6 +320,7 @@ final class ShardCall {
     tried = 1L << chosen;
     passes = 1;
     lastFailure = null;
+    newLayout = null;
     if (delivered == null) {
       delivered = new Delivered(fragment, run.federation().scratch());
     } else if (winner.opens) {
@@ -385,12 +396,56 @@ final class ShardCall {
       }
       passes++;
       lastFailure = null;
-    } else if ((passes++ >= PASSES && !gettingReady) || isOverdue(now)) {
-      throw lacksVersion() && chosen < 0 ? failure : unreachable(failure.getMessage());
+    } else {
+      boolean last = (passes++ >= PASSES && !gettingReady) || isOverdue(now);
+      if (followMove(last)) {
+        passes = 1;
+        lastFailure = null;
+        wantedNanos = System.nanoTime();
+      } else if (last) {
+        throw lacksVersion() && chosen < 0
+            ? requireNonNull(lastFailure)
+            : unreachable(failure.getMessage());
+      }
     }
     tried = 0;
     gettingReady = false;
     Fiber.sleepNanos(Math.min(passes, 10) * PAUSE_BETWEEN_PASSES_NANOS);
+  }
+
+  /**
+   * Turns to the nodes that the shard has now, and says whether any of them is new. A new one that
+   * lacks the query's version says so, and the query may then begin again.
+   *
+   * @param last whether the call would end otherwise, so that the layout is worth waiting for
+   */
+  private boolean followMove(boolean last) {
+    if (newLayout == null) {
+      newLayout = run.federation().layouts().get();
+    }
+    if (!last && !newLayout.isDone()) {
+      return false;
+    }
+    long waitNanos = Math.min(RETRY_NANOS, leftNanos() / 2);
+    Layout layout =
+        Fiber.await(newLayout.completeOnTimeout(Optional.empty(), waitNanos, TimeUnit.NANOSECONDS))
+            .orElse(null);
+    if (layout == null
+        || layout.epoch() <= run.query().catalog().layout().epoch()
+        || shard.id() >= layout.shards().size()) {
+      return false;
+    }
+    Shard now = layout.shard(shard.id());
+    int before = replicas.nodes().length;
+    if (!now.isDropped()) {
+      replicas = view.widened(replicas, now);
+      gone = replicas.goneFrom(now);
+    }
+    if (last && now.retired() && replicas.nodes().length == before) {
+      // Its halves may be on other nodes by now.
+      lastFailure = new HindsightException(ErrorCode.VERSION_GONE, "its shard is gone");
+    }
+    return replicas.nodes().length > before;
   }
 
   private void heard() {
@@ -423,7 +478,7 @@ final class ShardCall {
   }
 
   private boolean askAnother(long now) {
-    int best = replicas.best(tried, now);
+    int best = replicas.best(tried | gone, now);
     if (best >= 0) {
       ask(best, now);
     }

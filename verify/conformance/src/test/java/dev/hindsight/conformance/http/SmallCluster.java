@@ -27,6 +27,7 @@ import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.operators.fragment.FragmentService;
 import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
+import dev.hindsight.replica.ShardStatus;
 import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
@@ -148,6 +149,11 @@ final class SmallCluster implements AutoCloseable {
     networks.stop(node);
     parts.remove(replicas.get(node));
     replicas.remove(node).close();
+  }
+
+  /** The shards that a node hosts. */
+  List<ShardStatus> shardsOn(String node) {
+    return replicas.get(node).status();
   }
 
   /** Cuts stores off, and returns once the ledger has noticed, and so proposes nothing for them. */
