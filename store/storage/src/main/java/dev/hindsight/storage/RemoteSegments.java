@@ -10,16 +10,26 @@ import dev.hindsight.core.Term;
 import java.lang.foreign.Arena;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Reads {@link LentSegments} where they lie, through one cache of pages. Little more than is read
- * is fetched, and nothing touches the disk. For any thread.
+ * Reads {@link LentSegments} where they lie, through one cache of pages. Of a large segment, little
+ * more than is read is fetched. Nothing touches the disk. For any thread.
  */
 public final class RemoteSegments implements AutoCloseable {
   private static final int RUN_PAGES = LentSegments.MOST_READ_BYTES / PAGE_BYTES;
   private static final int MOST_RUNS_AHEAD = 6;
+
+  /**
+   * A segment up to this size is fetched whole as it is opened, in one round trip. Page by page it
+   * would take dozens, each through two event loops that may be full of queries.
+   */
+  private static final long MOST_WHOLE_BYTES = 2 << 20;
+
+  /** Such segments may fill one of so many parts of the cache. */
+  private static final int CACHED_PER_WHOLE_BYTE = 8;
 
   /** Asks for some bytes of one lent segment; see {@link LentSegments#read}. */
   public interface Fetcher {
@@ -37,6 +47,7 @@ public final class RemoteSegments implements AutoCloseable {
 
   private final PageCache cache;
   private final long mostUnread;
+  private final AtomicLong roomForWhole;
 
   /** What was asked for before it was needed, oldest first. */
   private final SequencedMap<Place, Run> unread = new LinkedHashMap<>();
@@ -45,17 +56,29 @@ public final class RemoteSegments implements AutoCloseable {
   public RemoteSegments(long cacheBytes) {
     cache = new PageCache(NativeMemory.allocate(cacheBytes, arena), _ -> true);
     mostUnread = cacheBytes / LentSegments.MOST_READ_BYTES / 2;
+    roomForWhole = new AtomicLong(cacheBytes / CACHED_PER_WHOLE_BYTE);
   }
 
   /** Some predicates of a segment. It blocks. The source must not be read once this is closed. */
   public QuadSource open(LentSegments.Outline outline, Predicate<Term> wanted, Fetcher fetcher) {
-    SegmentBytes file = new PagedFile(new Pages(outline.length(), false, fetcher), cache);
+    SegmentBytes file = open(new Pages(outline.length(), false, fetcher));
     SegmentBody body = SegmentBody.read(file, SegmentBody.metadataOf(file));
     SegmentBytes deleted =
-        outline.hasDeletedRows()
-            ? new PagedFile(new Pages(DeletedRows.lengthFor(body), true, fetcher), cache)
-            : null;
+        outline.hasDeletedRows() ? open(new Pages(DeletedRows.lengthFor(body), true, fetcher)) : null;
     return new SegmentSource(body, wanted, outline.cleared(), deleted, () -> {});
+  }
+
+  private SegmentBytes open(Pages pages) {
+    PagedFile file = new PagedFile(pages, cache);
+    long size = pages.size;
+    if (size <= MOST_WHOLE_BYTES
+        && roomForWhole.getAndUpdate(room -> room < size ? room : room - size) >= size) {
+      pages.askForAll();
+      for (long at = 0; at < size; at += LentSegments.MOST_READ_BYTES) {
+        file.copy(at, new byte[1], 0, 1);
+      }
+    }
+    return file;
   }
 
   @Override
@@ -100,6 +123,14 @@ public final class RemoteSegments implements AutoCloseable {
                 slot -> slot.put(bytes, from, Math.min(PAGE_BYTES, bytes.length - from)));
       }
       return ticket;
+    }
+
+    void askForAll() {
+      synchronized (unread) {
+        for (int page = 0; (long) page * PAGE_BYTES < size; page += RUN_PAGES) {
+          unread.put(new Place(this, page), ask(page, RUN_PAGES, 0));
+        }
+      }
     }
 
     private Run runAt(long[] tickets, int page) {

@@ -32,6 +32,9 @@ class LentSegmentsTest {
   /** The bytes that were waited for with no later request under way. */
   private final AtomicLong awaited = new AtomicLong();
 
+  /** The longest chain of requests, of which each was sent after the one before was awaited. */
+  private final AtomicLong roundTrips = new AtomicLong();
+
   @TempDir Path folder;
 
   @Test
@@ -85,6 +88,17 @@ class LentSegmentsTest {
     }
   }
 
+  @Test
+  void aSmallSegmentTakesOneRoundTrip() throws IOException {
+    try (ShardStore store = ShardStore.open(folder.resolve("shard"))) {
+      apply(store, 1, ShardChange.NONE, List.of(), draw(30_000, 2_000));
+      store.flush();
+      assertEquals(held(_ -> true), read(store, _ -> true, false));
+      assertTrue(requests.get() > 1, "the segment fits in one request");
+      assertEquals(1, roundTrips.get());
+    }
+  }
+
   private Set<Quad> held(Predicate<Term> wanted) {
     return model.stream().filter(it -> wanted.test(it.predicate())).collect(Collectors.toSet());
   }
@@ -132,7 +146,9 @@ class LentSegmentsTest {
             (deletedRows, offset, length) -> {
               fetched.addAndGet(length);
               long asked = requests.incrementAndGet();
+              long trip = roundTrips.get() + 1;
               return () -> {
+                roundTrips.accumulateAndGet(trip, Math::max);
                 awaited.addAndGet(requests.get() == asked ? length : 0);
                 return lent.read(segment, deletedRows, offset, length);
               };

@@ -1,6 +1,5 @@
 package dev.hindsight.compact.memory;
 
-import dev.hindsight.core.Background;
 import dev.hindsight.core.HindsightException;
 import java.lang.management.ManagementFactory;
 import java.util.Queue;
@@ -12,7 +11,8 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The threads for a long piece of work. Each needs about 20 MiB of heap.
+ * The threads for a long piece of work. Each needs about 20 MiB of heap. They have the priority of
+ * event loops, so the kernel gives them their share of the cores however many queries wait.
  *
  * @param spareThreads so many more join one by one while the work gets too little of the machine,
  *     because its threads wait for busy cores or busy nodes
@@ -94,7 +94,7 @@ public record Workers(int threads, int spareThreads, Runnable checkCancelled) {
     void start(Runnable job) {
       started.add(
           CompletableFuture.runAsync(
-              job, run -> Background.threads("build").newThread(run).start()));
+              job, Thread.ofPlatform().daemon().name("build")::start));
     }
 
     void work() {
