@@ -6,7 +6,7 @@ Status: fixed
 - **How it showed.** After a gateway's kill, four requests got 502 and one or two a closed connection. Many clients then send a write again.
 - **Cause.** `on-marked-down shutdown-sessions`. For five seconds after the kill, most new requests first tried the dead gateway, were refused, and went to the other. When HAProxy then marked it down, it closed those that were just trying it (`DC` in its log). That was seen in 2 of 12 kills of a real gateway.
 - **Fix.** A second backend drops a gateway after two failed checks, and takes the new requests until the first has dropped it too. So none is connecting when the sessions end.
-- **Cost.** The file names each gateway twice, and each is checked twice a second. If a second gateway pauses just then, requests from that time wait until it resumes.
+- **Cost.** The file names each gateway twice, and each is checked twice a second. If a second gateway pauses just then, requests from that time fail after two checks instead of five. At first they waited until it resumed, which `BalancerFilesTest` now rules out.
 - **Rejected.** Trying such a request again, since a close with no status does not prove that it was never sent. One more inner hop, which would give 502 to requests that can succeed.
 
 ## The wrong guess, which was a bug too

@@ -43,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 class BalancersTest {
   private static final int CLIENTS = 8;
   private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration LONGEST_STALL = Duration.ofSeconds(30);
 
   private final List<Clients> groups = new ArrayList<>();
   private final List<Balancer> balancers = new ArrayList<>();
@@ -108,12 +109,16 @@ class BalancersTest {
     }
   }
 
+  /** Waits for a thousand more rounds of each group, for as long as they keep coming. */
   private void awaitTraffic() {
     long[] before = groups.stream().mapToLong(group -> group.rounds.get()).toArray();
     for (int at = 0; at < before.length; at++) {
       Clients group = groups.get(at);
       long enough = before[at] + 1000;
-      assertTrue(Polling.await(PATIENCE, () -> group.rounds.get() > enough), group::toString);
+      while (group.rounds.get() <= enough) {
+        long done = group.rounds.get();
+        assertTrue(Polling.await(LONGEST_STALL, () -> group.rounds.get() > done), group::toString);
+      }
     }
   }
 

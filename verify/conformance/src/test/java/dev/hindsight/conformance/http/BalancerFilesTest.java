@@ -207,6 +207,30 @@ class BalancerFilesTest extends OnSmallCluster {
     }
   }
 
+  @Test
+  void haproxyFailsTheRequestsOfAGatewayThatHangsJustAfterAnotherDied() throws Exception {
+    CompletableFuture<Integer> never = new CompletableFuture<>();
+    var otherReady = new AtomicReference<>(CompletableFuture.completedFuture(200));
+    Semaphore asked = new Semaphore(0);
+    HttpServer other = standIn(otherReady, never, asked);
+    int port = TestCluster.freePorts();
+    UnaryOperator<String> onlySurvivors =
+        text ->
+            text.replace("fall 5", "fall 9999")
+                .replaceAll("use_backend survivors if .*", "use_backend survivors");
+    String request = "POST /sparql HTTP/1.1\r\nHost: localhost\r\nContent-Length: 0\r\n\r\n";
+    try (var _ = start("haproxy", port, other.getAddress().getPort(), onlySurvivors);
+        var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      var inFlight = threads.submit(() -> status(port, request));
+      asked.acquire();
+      otherReady.set(never);
+      assertEquals("502", inFlight.get());
+    } finally {
+      never.complete(200);
+      other.stop(0);
+    }
+  }
+
   /** A gateway's death between the two would end some connections with no status. */
   @Test
   void haproxyPassesOnAShortRequestsHeadOnlyWithItsBody() throws Exception {
