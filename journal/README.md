@@ -20,6 +20,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Placement](placement.md) | Where not all data fits, past queries divide the gateways into groups, and a query is forwarded to one that covers it. |
 | [Rounds](rounds.md) | Requests that leave together go to as few nodes as will do, and a store's neighbouring shards share nodes. |
 | [Sharding](sharding.md) | A planner splits and moves shards by their bytes, in steps that the ledger guards; loads follow splits, and wait for room. |
+| [Splits on starved cores](splits-on-slow-hosts.md) | A voter that is not ready is late, not down. The parent answers until its halves open, and copies fetch small loads whole. |
 | [Layouts](layouts.md) | Which roles share a machine: ledger members have their own from 10 machines, replicas from 100, and gateways take the rest. |
 | [Scale](scale.md) | In a large cluster, relays read the ledger for the gateways, and cells keep requests to replicas among few machines. |
 | [One core](one-core.md) | Gateways run on G1 with huge pages, bound their TLS handshakes, and warm up before they are ready. |

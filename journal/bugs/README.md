@@ -135,6 +135,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A CONSTRUCT answer over 16 MiB repeated triples](construct-repeats-triples.md)
 - [`CONSTRUCT WHERE` with a search was empty from its second asking](construct-where-search-is-empty-once-cached.md)
 - [A load that claimed its prefix ahead of a rival kept it if it failed](contested-load-keeps-its-prefix.md)
+- [A serving copy came late, or fell behind, on a saturated gateway](copy-falls-behind-on-busy-gateway.md)
 - [A copy refused a large `BIND`, grouping or `DISTINCT` that the stores answer](copy-keeps-computed-terms.md)
 - [A nearly full copy passed its limit by over a tenth](copy-passes-its-slack.md)
 - [A copy refused a sort that the stores answer](copy-refuses-sort-that-stores-answer.md)
@@ -444,7 +445,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The command line did not say that a write behind a proxy was in doubt](proxy-failure-not-explained.md)
 - [Other engines' pseudo-graphs matched nothing](pseudo-graphs-answer-empty.md)
 - [Loads of quads for a silent store hold up uploads to the first store](quad-loads-wait-in-first-stores-lane.md)
+- [Amid splits, queries got `STORE_UNREACHABLE`](queries-wait-for-halves.md)
 - [A query that ran beside a `drop-store` got `STORE_UNREACHABLE`](query-beside-a-drop-finds-store-unreachable.md)
+- [A running query failed when its shard had moved](query-fails-when-its-shard-has-moved.md)
 - [Plain queries failed with `VERSION_GONE` on full disks](query-fails-when-its-snapshot-is-gone.md)
 - [A quick query with few cache hits was slower than its baseline](quick-results-recorded-in-vain.md)
 - [A quiet gateway refused one of two quick updates](quiet-gateway-refuses-second-update.md)
@@ -648,6 +651,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The halves of a split missed commits that a rebuild finished](split-misses-restored-commits.md)
 - [`split` reported success with every replica dead](split-of-a-dead-store-succeeds.md)
 - [A split deleted the only proof of a commit](split-then-rebuild-tears-write.md)
+- [A run of splits kept nodes from being ready](splits-keep-nodes-unready.md)
 - [A load that was slow to commit had a copy rebuilt twice](staged-load-wears-out-two-copies.md)
 - [The cache served a deleted value after a change of replica](stale-cache-after-failover.md)
 - [A stalled audit disk raised no alert, and a restart lost its lines without trace](stalled-audit-disk-loses-lines-unnoticed.md)
@@ -709,6 +713,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An unpin succeeded and was ignored](unpin-ignored-after-restart.md)
 - [Answers that nobody read took all of a gateway's direct memory](unread-answers-exhaust-direct-memory.md)
 - [A keeper forgot its promise and fences if it could not open its notes](unreadable-notes-taken-for-damage.md)
+- [Writes got 503 while voters opened a split shard's halves](unready-voters-taken-for-dead.md)
 - [Old versions of a node in an unrelated folder can push out kept states](unrelated-folders-push-out-kept-states.md)
 - [Writes to other graphs made an update fail all its attempts](unrelated-writes-starve-update.md)
 - [A node that was added and never started held up a restart](unstarted-node-blocks-a-restart.md)

@@ -57,4 +57,4 @@ It ran once on b9ae39b9, on four cores, [as recorded](starved-cluster-refuses-la
 
 ## `FeatureFaultsTest` on a slow host
 
-It **failed** once in CI, at 005cbc73. The host was shared, and at that time a fixed loop took 2.4 times its usual CPU time, as did the build. Of 11,032 queries, 4,706 were refused. Nine refusals were late, by up to 9 s; 11 writes got 503 while one node was down amid splits; and too few answers came from copies. No answer was wrong, and no write lost. The late refusals [are fixed](admitted-query-starves-past-half-a-second.md). The failed writes were not traced. The test and its share of the cores are unchanged.
+It **failed** once in CI, at 005cbc73. The host was shared, and at that time a fixed loop took 2.4 times its usual CPU time, as did the build. Of 11,032 queries, 4,706 were refused. Nine refusals were late, by up to 9 s; 11 writes got 503 while one node was down amid splits; and too few answers came from copies. No answer was wrong, and no write lost. The late refusals [are fixed](admitted-query-starves-past-half-a-second.md). The failed writes and the copies were [traced later](../splits-on-slow-hosts.md). The test and its share of the cores are unchanged.

@@ -64,7 +64,9 @@ public final class RemoteSegments implements AutoCloseable {
     SegmentBytes file = open(new Pages(outline.length(), false, fetcher));
     SegmentBody body = SegmentBody.read(file, SegmentBody.metadataOf(file));
     SegmentBytes deleted =
-        outline.hasDeletedRows() ? open(new Pages(DeletedRows.lengthFor(body), true, fetcher)) : null;
+        outline.hasDeletedRows()
+            ? open(new Pages(DeletedRows.lengthFor(body), true, fetcher))
+            : null;
     return new SegmentSource(body, wanted, outline.cleared(), deleted, () -> {});
   }
 

@@ -119,7 +119,8 @@ final class Attempt {
     this.addition = addition;
     this.patienceMillis = patienceMillis;
     long now = timers.nowMillis();
-    lastCopyMillis = now + Math.min(limitMillis / 3, Math.max(LEAST_COPY_MILLIS, limitMillis - ANSWER_MILLIS));
+    lastCopyMillis =
+        now + Math.min(limitMillis / 3, Math.max(LEAST_COPY_MILLIS, limitMillis - ANSWER_MILLIS));
     deadlineMillis = now + patienceMillis;
     // An offer needs time for its answer, so a small write gets no second one.
     lastOfferMillis = now + answerMillis - ANSWER_MILLIS;

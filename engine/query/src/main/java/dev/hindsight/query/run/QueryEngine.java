@@ -24,8 +24,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs plans. One engine serves all threads of a gateway. */
@@ -78,7 +78,11 @@ public final class QueryEngine {
   /** An engine that keeps its notes on long results in the folder {@code scratch}. */
   public QueryEngine(Network network, Endpoints endpoints, Limits limits, Path scratch) {
     this(
-        network, endpoints, limits, scratch, () -> CompletableFuture.completedFuture(Optional.empty()));
+        network,
+        endpoints,
+        limits,
+        scratch,
+        () -> CompletableFuture.completedFuture(Optional.empty()));
   }
 
   /**

@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One fragment on one shard. It asks another replica when the first fails or is slow, and reads on
  * from the one that answers first. If that one fails or falls silent midway, another starts afresh,
- * and the rows that have been {@link Delivered} are left out. If all fail, it looks
- * whether the shard has moved since the query's snapshot.
+ * and the rows that have been {@link Delivered} are left out. If all fail, it looks whether the
+ * shard has moved since the query's snapshot.
  */
 final class ShardCall {
   private static final long HEDGE_NANOS = 20_000_000;

@@ -93,8 +93,7 @@ public record Workers(int threads, int spareThreads, Runnable checkCancelled) {
 
     void start(Runnable job) {
       started.add(
-          CompletableFuture.runAsync(
-              job, Thread.ofPlatform().daemon().name("build")::start));
+          CompletableFuture.runAsync(job, Thread.ofPlatform().daemon().name("build")::start));
     }
 
     void work() {
