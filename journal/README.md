@@ -145,6 +145,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 |---|---|
 | [Workloads](workloads.md) | The generator computes every answer from its own model, at any size. |
 | [The dashboards workload](dashboards-workload.md) | Panels read reports of their own, and each answer is checked at its version, also beside writes of unknown outcome. |
+| [The heavy workload](heavy-workload.md) | Shapes are SPARQL text, which a model answers by merging equal rows, and constants are drawn until a query has the weight. |
 | [The driver's cost](driver-cost.md) | The bytes around a value are parsed once an answer, and the sample of queries grows with the graph. |
 | [A second look at copies](copies-second-look.md) | The parts of a shared scan go only by their version, and filters spare a variable predicate most tables. |
 | [Quick tests](quick-tests.md) | All modules' tests run from one queue, and one list gives them their tiers. |
