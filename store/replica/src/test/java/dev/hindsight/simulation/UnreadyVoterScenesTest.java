@@ -3,7 +3,9 @@ package dev.hindsight.simulation;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.core.Term;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -26,6 +28,20 @@ class UnreadyVoterScenesTest extends Scene {
     kill("a");
 
     assertAcknowledgedAfter(4_500, send(gateway, "A"));
+  }
+
+  @Test
+  void aWriteThatNamesAnotherStoreOutwaitsItsKeeperThatIsBehind() {
+    begin("a bcd e");
+    kill("b");
+    starve("c");
+    Request request =
+        cluster.clients.write(
+            GATEWAY,
+            cluster.layout().shardsOf(store("A").id()),
+            write -> write.withHomes(Map.of(Term.iri("urn:g"), "B")));
+
+    assertAcknowledgedAfter(6_000, request);
   }
 
   @Test

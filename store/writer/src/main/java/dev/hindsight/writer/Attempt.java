@@ -420,7 +420,8 @@ final class Attempt {
 
   /** It is in force, and only the answer to the same command can say that its stores hold it. */
   private void awaitHolding(Round round, String why) {
-    if (timers.nowMillis() >= deadlineMillis || isCancelled()) {
+    // The ledger does not say whether their keepers are down, or only late.
+    if (!limits().allowAnotherTry(timers.nowMillis(), true) || isCancelled()) {
       unknown(why);
       return;
     }
