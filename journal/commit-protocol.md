@@ -71,7 +71,7 @@ write 4%, waiting and waking 20%, and applying 4%. So we tried the ways to sync 
 
 Direct writes gain too little to pay for aligned buffers, and not every file system has them.
 
-Protocol state has no thread of its own: whoever brings an event runs it (`Serial`). A small commit is applied
+Protocol state has no thread of its own: whoever brings an event runs it (`SerialExecutor`). A small commit is applied
 on the event loop that read its hint, and the only hand-over is to the thread that syncs and back.
 
 We feared that readers would often outrun the hint, and that each would cost a call to the ledger. With the

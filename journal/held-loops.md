@@ -9,7 +9,7 @@ All timings are single runs of three nodes on three cores of a busy machine, wit
 
 ## The watch
 
-`LoopWatch` posts a task to each loop four times a second. While that has not run, the loop is charged its processor time, or the whole period if it waits for a lock.
+`LoopWatchdog` posts a task to each loop four times a second. While that has not run, the loop is charged its processor time, or the whole period if it waits for a lock.
 Wall time alone would fire on every paused or starved process. At one second it logs the stack, and that of the lock's owner. The HTTP tests fail on any report.
 
 It paid for itself at once. With the known causes fixed, `DROP ALL` of 250,000 graphs passed, and the *next* load stopped all three nodes for 20 to 26 s.

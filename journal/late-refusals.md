@@ -9,7 +9,7 @@ A request was judged only while under 0.75 s old, so that every 429 came within 
 The quick judgement is unchanged. After it, a request is refused only if it cannot end in time. [Admission control](../docs/design/admission.md#after-admission) has the rules.
 
 - **One clock** (`Waits`) counts the time that a request loses to others. A new kind of wait needs only `Congestion.waitForOthers`.
-- **One test** (`Gate.isHopeless`) serves all queues and heavy runs. It trusts an estimate more as the request ages, since an early slowdown often passes.
+- **One test** (`LoadShedder.isHopeless`) serves all queues and heavy runs. It trusts an estimate more as the request ages, since an early slowdown often passes.
 - **The clock alone is the last judgement,** at seven eighths of the `timeout`. That 429 is hardly quicker than the 504 was, only true. So the fault checker still fails every 429 that takes over a second.
 
 ## Figures

@@ -61,7 +61,7 @@ One storm in seven drops a store. In 42584 a keeper had not synced the move of a
 ## Dropped stores
 
 A drop is a change of keepers like any other, complete once a majority of the former ones hold it. They are sent the log until then, so a store that comes back frees its disks.
-But they may be gone for good, so this change blocks neither adding the store again nor removing a node. `Keeping.unheld` lists the shards meanwhile, and `DropBarrier` answers by that.
+But they may be gone for good, so this change blocks neither adding the store again nor removing a node. `KeeperMembership.unheld` lists the shards meanwhile, and `DropBarrier` answers by that.
 
 A barrier for the store would not do: once it is added again, its new keepers would pass it, and a forced start that leaves both entries behind hears the old ones. So such folders stay until an operator removes them, and so do their mirrors'.
 
@@ -69,8 +69,8 @@ A barrier for the store would not do: once it is added again, its new keepers wo
 
 | What | Verdict |
 |---|---|
-| `Notes.alsoKeeping` | It only adds fences |
-| `Keeping.waivedIn` | Stricter than K7. It orders histories by name, so keepers that came over to a sibling with a lower name may still vouch. That takes a fork, and the missing keeper fences the store when it returns. No scene has it |
+| `KeeperMetadata.alsoKeeping` | It only adds fences |
+| `KeeperMembership.waivedIn` | Stricter than K7. It orders histories by name, so keepers that came over to a sibling with a lower name may still vouch. That takes a fork, and the missing keeper fences the store when it returns. No scene has it |
 | `Candidates.hasHadALeader` | It asks for an operator more often |
 | `Candidates.isAborted` | An exception to K11's "never candidates again". The start is the one that would be made if those members were wiped, and a replica node that knows the history prevents it |
 | `Costs` | Too loose: after any operator's order, one member's lost disk counted as a lost ledger. Now a cold start must follow before it has caught up |
@@ -108,7 +108,7 @@ Each of 87 edits took one rule out of the real code. With the first 122 scenes, 
 | K7 | Doubting restarted, retired and empty keepers; a wiped one until it has caught up*; both conditions of a new cluster | It serves without a write, or counts too soon |
 | K8 | Era before index; the member's log contains the keeper's | Two histories |
 | K8 | Matching entries; the era's first entry* | Executed before it was held |
-| K8 | Fencing for a settled entry*; the gateway's check of its position* | `JournalTest`; `ReadRoundTest` |
+| K8 | Fencing for a settled entry*; the gateway's check of its position* | `KeeperLogTest`; `ReadRoundTest` |
 | K8 | Fencing only for entries that name the store | A needless fence |
 | K9 | The naming of the era; catching up | The old ledger writes; it serves without a write |
 | K9 | Catching up first; one change at a time; the old majority; the new; keeping until the end; ignoring a late word to retire* | A change goes ahead, or never completes; a keeper deletes its log |

@@ -2,7 +2,7 @@
 
 Ratis took one every 15,000 entries, however full they were. Beside 15,000 writes a second, a restarted member [replayed 2 million writes in 34 s](feed-under-faults.md).
 
-One thread gave a `Machine` entries of 150 commits, up to 2.25 million. The machine was shared, so these are CPU times, from the first million on.
+One thread gave a `LogStateMachine` entries of 150 commits, up to 2.25 million. The machine was shared, so these are CPU times, from the first million on.
 
 | | Without idempotency keys | With a key each |
 |---|---|---|

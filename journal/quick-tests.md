@@ -33,7 +33,7 @@ Tiers are in one list, `verify/suite/full.txt`, and not in tags, since the list 
 
 ## Waits
 
-`Clock` can be hurried for a whole process. Passing a clock to each part would be cleaner, but the way to a shard's store leads through the replica, which was being replaced.
+`ScaledTime` can be hurried for a whole process. Passing a clock to each part would be cleaner, but the way to a shard's store leads through the replica, which was being replaced.
 
 | Test | Waited for | Before | After |
 |---|---|---|---|
@@ -45,7 +45,7 @@ Tiers are in one list, `verify/suite/full.txt`, and not in tags, since the list 
 
 With the gateway's reminders switched off, the hurried `LongSnapshotTest` still fails.
 
-The three tests of an upload's patience still wait 80 s in all, and `WritesThroughFaultsTest` 18 s. They show that a load outlasts every shorter timeout on its way. Those of the writer and the network do not go by `Clock`, so hurrying would make these tests prove less.
+The three tests of an upload's patience still wait 80 s in all, and `WritesThroughFaultsTest` 18 s. They show that a load outlasts every shorter timeout on its way. Those of the writer and the network do not go by `ScaledTime`, so hurrying would make these tests prove less.
 
 ## Failures by chance
 

@@ -16,7 +16,7 @@ A heavy query took 14 times as long beside a trickle of look-ups, because long f
 | Room for heavy queries, for each loop | `Permits`, 3, and 5 for clients with none | While it runs, and not while its client is slow |
 | Scarce memory, parsers, rival updates, loads | `Permits`, for the gateway | While in use |
 
-All estimate a wait alike: the least of all the work in hand, and the client's own times the number of clients. `Gate` judges that on arrival. Nothing expires in a queue, so there are no timers but for leases.
+All estimate a wait alike: the least of all the work in hand, and the client's own times the number of clients. `LoadShedder` judges that on arrival. Nothing expires in a queue, so there are no timers but for leases.
 A light query touches only its loop's state: one look-up of its client, the gate, and two counters.
 
 ## Choices
@@ -35,13 +35,13 @@ These were made on paper, unless a figure is given.
 
 - That a queue's age is enough to see a surge. In simulation, five times the capacity took 775 connections before it was shed. The rise in arrivals, which the lanes also used, brings that under 160.
 - That a permit's time over the number of permits gives the wait. A store that does 15 a second looked quick while permits were being added, and answers took 5 s. The time between returns is now used too.
-- That a client's writes may simply take turns with its queries. A write is cheap for the loop and dear for everything else. At 30,000 offered with 5% writes, 1,420 writes a second passed and 3,200 queries; with no writes, 14,700 queries. `Seat` now sheds the same share of both, beyond a few.
+- That a client's writes may simply take turns with its queries. A write is cheap for the loop and dear for everything else. At 30,000 offered with 5% writes, 1,420 writes a second passed and 3,200 queries; with no writes, 14,700 queries. `ClientQueues` now sheds the same share of both, beyond a few.
 - That a query which turns out heavy may wait for its permit there and then. It may hold a view's turn, for which the permits' holders wait: of 519 slow queries that were let in, one was answered. It is now refused or goes on.
 - That every wait which matters is in a queue of ours. 400 queries stood at a view's turn for 8 s, and none was refused. Such a wait now counts in the loop's backlog.
 
 ## Not merged into it
 
-`SnapshotDelay`, `CommitLags` and `WriteGate` make estimates of their own, which a `Gate` judges. A replica's `Backlog`, `TextQueue` and the shares of slow readers still refuse by their own rules. The first tries work and cannot foresee it, and the others judge bytes and not time.
+`SnapshotDelay`, `CommitLags` and `WriteGate` make estimates of their own, which a `LoadShedder` judges. A replica's `Backlog`, `TextQueue` and the shares of slow readers still refuse by their own rules. The first tries work and cannot foresee it, and the others judge bytes and not time.
 
 ## Balancers
 
@@ -56,9 +56,9 @@ The lanes' run had builds beside it, and other changes lie between the two. Each
 | | Twice the peak | Five times | 3,060 that retry at once |
 |---|---|---|---|
 | Lanes | 133%, 45 ms, 5 s | 43%, 7,406 ms, never | 58%, 261 ms, 1 s |
-| Permits, before `Seat` | 136%, 16 ms, 0 s | 41%, 1,548 ms, 3 s | 69%, 211 ms, 1 s |
+| Permits, before `ClientQueues` | 136%, 16 ms, 0 s | 41%, 1,548 ms, 3 s | 69%, 211 ms, 1 s |
 
-Over 100% means that the node was still warming up. At five times the peak the driver's core was full. The surge was not measured again with `Seat`.
+Over 100% means that the node was still warming up. At five times the peak the driver's core was full. The surge was not measured again with `ClientQueues`.
 
 - A query of 0.19 s took 0.22 s beside 200 look-ups a second, and 0.58 s beside 30 endless queries of another client (medians of four, with a test running beside them).
 - `bench heavy` at 3,000 a second raised the light p99 from 5.0 to 30.7 ms, and in its second round from 7.6 to 18.4, against a target of 1.5 times. Long fibers then left three times what light ones use. That is now six, and was not measured again.

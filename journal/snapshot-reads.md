@@ -65,4 +65,4 @@ minutes, with 30,000 snapshots a second as well, the three members used 0.74 cor
 tier alone was no cure: 1.86 cores with reads. We kept 8 ms, scaled by the size of the last batch so that a lone writer never waits.
 
 The profile also found Ratis listing the snapshot folder on every append for as long as there is no
-snapshot. `Machine` now remembers the answer.
+snapshot. `LogStateMachine` now remembers the answer.

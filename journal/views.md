@@ -61,7 +61,7 @@ Beside light work on a machine with no idle core, long fibers get a tenth of a c
 
 | Change | Why |
 |---|---|
-| Up to half the cores' worth of awaited fills stay out of the last level (`Haste`) | They stand for many queries |
+| Up to half the cores' worth of awaited fills stay out of the last level (`PriorityBoost`) | They stand for many queries |
 | A second arrival for a missing partition has it filled in the background | Admission may refuse every query that would fill it |
 | A query that times out is not held against its view | It would have spent that time anyway |
 | A fill with a residual filter gets 20 times the query's expected work | It had a quarter of the timeout, 75 s by default, even for a query of 1 ms |

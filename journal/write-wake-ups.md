@@ -52,7 +52,7 @@ Smaller ones, measured only together with the above:
 
 - A replica that gets batches reports every 4 s, not 2. Its timer thread went from 0.05 cores to 0.03.
 - The audit lines of one commit share a sync, and no longer wake a timer thread. The audit threads ran 280 times a second at 2,500 writes, against 690 at 1,700.
-- `LoopWatch` does not wake an idle loop, which was 290 wake-ups a second.
+- `LoopWatchdog` does not wake an idle loop, which was 290 wake-ups a second.
 - The leader works out what stores hold only when a keeper has answered. A keeper does not decode the entry that it has just written, or compare records that it has not changed.
 
 With all of them the server took 3.2 cores for 2,500 writes a second with none refused, and 3.5 for 4,300. That is 1.25 and 0.83 ms a write, and about 0.6 if the line is drawn on to 6,000. The compilers had 0.5 of those cores.

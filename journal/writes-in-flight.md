@@ -27,4 +27,4 @@ So under overload half as many again get through, and both they and the refusals
 
 ## Retries
 
-Only the writer sends a commit again. The gateway's two loops repeat reads: `Attempts` evaluates an update anew when what it read has changed, and `StorePatience` repeats a read of a store that is down.
+Only the writer sends a commit again. The gateway's two loops repeat reads: `ConflictRetry` evaluates an update anew when what it read has changed, and `StoreRetry` repeats a read of a store that is down.

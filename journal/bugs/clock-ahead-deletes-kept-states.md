@@ -8,6 +8,6 @@ Found by an independent test. After eight seconds of a wrong clock, a rollback g
 
 **Fix.** `RunningAges` adds up monotonic time across runs, in a file beside each state. The wall clock has no say.
 
-**Test.** `KeptStatesTest.aStateLastsSevenDaysOfRunningWhateverTheClockSays`.
+**Test.** `RollbackCheckpointsTest.aStateLastsSevenDaysOfRunningWhateverTheClockSays`.
 
 **Cost.** Time in which a node is stopped does not count, so deleted data can stay on its disk for longer than a week.

@@ -8,7 +8,7 @@ Status: fixed
 - **Cause.** A cold start skipped no versions, and replicas compared only versions.
 - **Fix.**
   1. After a passed roll call a member waits 5 s for every voter and follower. If one stays silent it submits `Skip`, a new command (ledger format 6), which skips a billion versions and notes each shard's gap. It acts only while the era has given out no version, so several members skip once. The settled ids stay for about 70 s, so a write that had committed still learns that.
-  2. The skip lists its era a second time, and `Introduction.agreesWith` leaves such skips out of its count. So a gateway that knows more still stops the ledger.
+  2. The skip lists its era a second time, and `TimelineHeader.agreesWith` leaves such skips out of its count. So a gateway that knows more still stops the ledger.
   3. The nodes that answered note the skip before the ledger serves, so the same copy put back again asks for a rebuild. An override had that hole too, and now does the same.
   4. A notice names the era in which its write began, and a replica believes only those of the era that the ledger last named to it. Any other makes it ask the ledger. The roll call has a replica disregard the answers that are on their way, and its peers until the ledger has answered.
   5. A replica takes from a peer no commit between its shard's last one and the ledger's floor.

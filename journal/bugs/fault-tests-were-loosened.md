@@ -24,9 +24,9 @@ Status: open
 
 | At 49d115d8 | Now |
 |---|---|
-| `ReplicasTest`: two cases on silence | That judgement [went to the connection](busy-replica-taken-for-gone.md): `busyReplicasAreWaitedFor` and `everyRowComesOnceThoughReplicasDieOrPauseInTurn` |
-| `ReplicasTest`: three on congested and swamped shards | They tested methods that permits replaced. `OverloadedStoreTest` and `aYoungQueryIsRefusedForACongestedStore` test the refusals |
-| `LaggardsTest`: patience after a stall | No patience is learned any more: spare voters are asked after a fixed 60 ms |
+| `ReplicaSelectorTest`: two cases on silence | That judgement [went to the connection](busy-replica-taken-for-gone.md): `busyReplicasAreWaitedFor` and `everyRowComesOnceThoughReplicasDieOrPauseInTurn` |
+| `ReplicaSelectorTest`: three on congested and swamped shards | They tested methods that permits replaced. `OverloadedStoreTest` and `aYoungQueryIsRefusedForACongestedStore` test the refusals |
+| `SlowVotersTest`: patience after a stall | No patience is learned any more: spare voters are asked after a fixed 60 ms |
 | `LedgerFaultsTest`: three members, five members, a member that missed a rebuild, a missed replica, an override, many names | The cases with those subjects in `raft/ColdStartsTest` |
 | `LedgerFaultsTest`: three in which readers or replicas disbelieve a ledger that has lost data, and one in which a lost majority waits | The ledger now takes its log back from the stores: `readersLoseNothingThatTheySawWhenEveryMembersDiskGoesBack`, `aMajorityThatIsWipedBesideARunningLeaderLosesNothing`, `theSameCopyPutBackTwiceGivesNoVersionTwice` |
 | `ChangesInAWaiverTest` | It again drains a healthy store's node, which a waiver now allows, and checks that a refused `add-store` leaves no node |
@@ -60,8 +60,8 @@ And the cases that had lost their names, with 49d115d8:
 
 | Test | Verdict | Since |
 |---|---|---|
-| `ReplicasTest` | As strict on busy replicas and on refusing. Looser: nothing asserted that congestion ends | `OverloadedStoreTest` does |
-| `LaggardsTest` | As strict for what is left | |
+| `ReplicaSelectorTest` | As strict on busy replicas and on refusing. Looser: nothing asserted that congestion ends | `OverloadedStoreTest` does |
+| `SlowVotersTest` | As strict for what is left | |
 | `LedgerFaultsTest` | As strict or stricter, but **slightly looser in these:** `damaged/` must go in the end, not by the time of readiness; an override of a working ledger does nothing instead of failing; two rows about rebuilds went; and a reader that has seen more than a ledger is no longer tried on real members | Unchanged |
 
 ## Restored after further checks
@@ -80,7 +80,7 @@ Two more testers found these looser than their earlier forms.
 | `LedgerFaultsTest.damageToAnyFileIsRepaired` | The member's version was checked only after a wait for `damaged/` to go | It is checked at readiness. The deletion is still awaited: it is a chore that begins once the member serves |
 | `LoneWitnessTest` | Two assertions had been turned around | Both came back as expected failures. The drop is now fixed, and the other is outside the promises: [what a waived store alone kept](waived-store-alone-kept-anothers-change.md) |
 
-An override of a working ledger still does nothing, since `ledger-rebuild` implies one and must succeed when it has nothing to do. `ReplicasTest` needed no change: `OverloadedStoreTest` asserts that congestion ends, and `BriefWorkTest.pausesDoNotKeepASurgesSheddingGoing` that it ends under a steady load too.
+An override of a working ledger still does nothing, since `ledger-rebuild` implies one and must succeed when it has nothing to do. `ReplicaSelectorTest` needed no change: `OverloadedStoreTest` asserts that congestion ends, and `BriefWorkTest.pausesDoNotKeepASurgesSheddingGoing` that it ends under a steady load too.
 
 ## The third check
 
@@ -89,7 +89,7 @@ A tester who wrote none of this compared each test at 81c9357d, by reading, with
 | Test | Verdict | What can now pass |
 |---|---|---|
 | `HiddenWritesTest.aDropGoesUnnoticed` | **Looser** as it lost its mark. Stricter on the cache and on each answer | A gateway that ends a tenant's view at a hidden drop: `view` is no longer asserted, and `ViewsTest` checks only the log. The copy's rebuild was forbidden, and is now required |
-| `KeptStatesTest`, `ChangeLogTest` (5d7bee32) | Stricter on keeping history. **Looser on room:** 17 rows said that history leaves room for writes | A load that fills the disk. The refusal that took the rule's place, `SegmentShelf.requireRoom`, has no test |
+| `RollbackCheckpointsTest`, `ChangeLogTest` (5d7bee32) | Stricter on keeping history. **Looser on room:** 17 rows said that history leaves room for writes | A load that fills the disk. The refusal that took the rule's place, `StagedSegments.requireRoom`, has no test |
 | `Scene.putBack` | **Another fault:** gateways get old disks, and were wiped | A wrong start beside wiped gateways, in the scenes that use it. Three new scenes wipe them |
 | `HighWaterScenesTest`, and the case deleted from `RelayTest` | Stricter: no query reads the write, and `GatewayWitnessTest` wants it on disk | |
 | `PromotionTest` (a2298dc9) | Stricter than at 449ae540. **Slightly looser** than at first | Old answers from the cache, `/data` or `/changes?wait` once a lease has run out. Those are tried only where no lease was given |
@@ -99,7 +99,7 @@ A tester who wrote none of this compared each test at 81c9357d, by reading, with
 | `ReplacedMemberScenesTest.queriesGoOn…` | One assertion is turned around, rightly: most gateways now renew the lease. The refusal and a second ledger's wait are both tested | |
 | `RootTokenTest` | As strict on safety | A revocation without stores ends as unknown, not as refused, and its token gets 503 meanwhile |
 | `ConcealedNamesTest` | As strict for a leak of plain text | Scratch files that are compressed but not encrypted; it looks for one literal |
-| `SeatTest` (5d7bee32) | Stricter: no write may be refused, through real admission | Writes that are not shed with queries, which is the fix |
+| `ClientQueuesTest` (5d7bee32) | Stricter: no write may be refused, through real admission | Writes that are not shed with queries, which is the fix |
 | `QueriesTest`'s wide query (5d7bee32) | As strict against the manual's limits | 12,000 patterns, which the manual allows |
 | `RandomBackupTest` (e9d985ea) | Stricter: real kills, more damage, earlier versions | A name in place of its digest. A refused `restore --store`, which is new |
 | `BackupKeysTest` (5d7bee32) | As strict on data | The repeat of a write that a restore undid gets 400, as the manual says |
@@ -123,7 +123,7 @@ And those that changed from 81c9357d to 6f22a693:
 | `RandomBackupTest` | More kinds of write, and a standby that meets damage. The seeds' draws are unchanged | |
 | `CallMemoryTest`, `SavedVersionTest`, `BalancerFilesTest`, and all others | Old cases unchanged, and new ones added. `LoadsBesideDeadStoreTest` and `RewriteThrottleTest` moved to the full tier | |
 
-`KeptStatesTest` and `ChangeLogTest` have since returned to their earlier form, with [the rule that they test](large-history-gives-way-to-writes.md).
+`RollbackCheckpointsTest` and `ChangeLogTest` have since returned to their earlier form, with [the rule that they test](large-history-gives-way-to-writes.md).
 
 ## The fourth check
 
@@ -131,7 +131,7 @@ A developer who wrote none of these compared, by reading, those that changed fro
 
 | Test | Verdict | What can now pass |
 |---|---|---|
-| `KeptStatesTest`, `ChangeLogTest` (5d7bee32) | The rows on room are back. `ChangeLogTest`'s case on the budget was rewritten, and its new figures were not judged | |
+| `RollbackCheckpointsTest`, `ChangeLogTest` (5d7bee32) | The rows on room are back. `ChangeLogTest`'s case on the budget was rewritten, and its new figures were not judged | |
 | `ReplicaRunbooksTest` | **Looser:** it no longer asserts that the full-disk runbook leaves no history. That went with the runbook's `$KEEP` | A runbook that frees no room |
 | `PromotionTest` | As strict; its idle gateway starts before the promotion | A gateway that starts in a retired cluster is not asked |
 | `RootTokenTest` | Stricter: `/metrics` too | |

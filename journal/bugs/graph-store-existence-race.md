@@ -6,7 +6,7 @@ Found by an independent test. In 40 of 40 rounds.
 
 **Cause.** Existence was checked outside any transaction.
 
-**Fix.** Every write now runs through `Attempts` and `Reads`, as updates did. One triple proves that a graph exists, so only its removal is a conflict.
+**Fix.** Every write now runs through `ConflictRetry` and `Reads`, as updates did. One triple proves that a graph exists, so only its removal is a conflict.
 
 **Test.** `GraphRacesTest.oneOfTwoUploadsMakesAGraphAndOneOfTwoDeletesDropsIt`.
 

@@ -4,6 +4,6 @@ Status: fixed
 
 - **Found by** a tester of writes.
 - **How it showed.** Clients and alerts took it for an outage.
-- **Cause.** `Attempts` threw the wrong code.
+- **Cause.** `ConflictRetry` threw the wrong code.
 - **Fix.** It is 409 `CONFLICT`, as the manual says.
 - **Test.** `ServiceAsOneCallTest.anUpdateThatLosesEveryTryIsAConflict`.

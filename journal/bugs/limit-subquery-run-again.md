@@ -6,7 +6,7 @@ Found by an independent test of queries. With replicas that read in different or
 
 **Cause.** The subquery travelled in a fragment that was sent for each batch. Four other ways ran it again: a seeded subquery forgot its keys, a long scan dropped all tables with its terms, `GRAPH ?g` ran its body for each batch, and so did a subquery in `EXISTS`.
 
-**Fix.** `Chance` says what is not repeatable. That travels only in a fragment that is sent once. Elsewhere `OnceOperator` runs it once for each key at the gateway, and keeps the solutions, as terms if the run forgets its ids.
+**Fix.** `Volatility` says what is not repeatable. That travels only in a fragment that is sent once. Elsewhere `OnceOperator` runs it once for each key at the gateway, and keeps the solutions, as terms if the run forgets its ids.
 
 **Test.** `EvaluatedOnceTest`. `DifferentialTest` now draws such queries, and accepts only an answer that one evaluation could give.
 

@@ -10,6 +10,6 @@ Found by a tester who watched the syncs with strace. After a simulated cut withi
 
 Left without a sync, since losing them costs only work or room: the marks `in-range`, `applied`, `unsure` and `minor`, and the files in `past/`, which every start deletes.
 
-**Tests.** `KeptStatesTest.aStateIsDurableBeforeItsWriteIsApplied` and `DurableFilesTest`, which see the syncs through the flight recorder.
+**Tests.** `RollbackCheckpointsTest.aStateIsDurableBeforeItsWriteIsApplied` and `DurableFilesTest`, which see the syncs through the flight recorder.
 
 **Cost.** Applying a bulk write waits for one sync for each of the shard's segments, which are clean, and about six others. It was not timed.

@@ -10,7 +10,7 @@ Status: fixed
 |---|---|---|
 | A replica that was left out showed the next rebuild a dropped write, or its key. | Dossiers keep each shard's `Gaps`. A rebuild disregards commits, keys and replicas in them. | `aWriteThatARebuildDropped…`, `norDoesItsKey` |
 | The surviving log was from before the last rebuild, and had the write. | The ledger forgets such a log's commits, keys and shards. | `norDoesALogThatMissed…` |
-| Only the surviving log still knew of a commit, and finished it in its own shards alone. | A rebuild reads that log's `Remains`. | `aWriteThatOnlyTheSurvivingLog…` |
+| Only the surviving log still knew of a commit, and finished it in its own shards alone. | A rebuild reads that log's `RecoverableFiles`. | `aWriteThatOnlyTheSurvivingLog…` |
 | A rebuild gave every node the key of a waived store's write, and its proof stayed with one store. | It hands the proofs to all nodes with its mark. | `theProofOfAWaivedStoresWrite…` |
 | The same, after a cold start or an override had gone on without that replica. | Their gaps count too. | `norDoesOneThatAnOldLedger…` |
 | A rebuild that found a held write's commit ended the hold, though its shard was waived and did not get it. | That hold stays. | `aHoldOutlivesAWaiverOfItsOwnStore` |

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause.** The names [commit with their load](refused-load-gives-graphs-homes.md), in one entry, which was executed under a lock that event loops took.
 - **Tried first.** Telling digests by their bytes, which left the lock in place.
 - **Fix.** No lock is held during an execution. A reader that meets one is answered after it. A query that must see the commit still waits for its gateway to apply it.
-- **Tests.** `MachineTest`. `ConcealedNamesTest.manyDigestsLeadToAPrefixWhileTheListHasRoom` makes those graphs in one load again.
+- **Tests.** `LogStateMachineTest`. `ConcealedNamesTest.manyDigestsLeadToAPrefixWhileTheListHasRoom` makes those graphs in one load again.

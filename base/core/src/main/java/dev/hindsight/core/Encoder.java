@@ -21,8 +21,8 @@ public final class Encoder {
   private static final int LEAST_PIECE_BYTES = 300_000;
 
   /** For a message that is built and then copied out. */
-  public static final Spares<Encoder> SPARES =
-      new Spares<>(
+  public static final ThreadLocalBuffers<Encoder> SPARES =
+      new ThreadLocalBuffers<>(
           () -> new Encoder(4096),
           spare -> {
             spare.clear();

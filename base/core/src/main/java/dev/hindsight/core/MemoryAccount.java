@@ -43,7 +43,7 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
    * This process had no room. An operator that can moves to disk. The same failure of another node
    * arrives as a plain one.
    */
-  public static final class Spent extends Shortage {
+  public static final class Spent extends OutOfRoom {
     private Spent() {
       super("other requests hold this node's memory");
     }

@@ -25,7 +25,8 @@ public final class TermTable implements Terms {
   /** A larger array grows by half, and not to twice its size. */
   private static final int MAX_DOUBLED_BYTES = 8 << 20;
 
-  public static final Spares<TermTable> SPARES = new Spares<>(TermTable::new, TermTable::recycle);
+  public static final ThreadLocalBuffers<TermTable> SPARES =
+      new ThreadLocalBuffers<>(TermTable::new, TermTable::recycle);
 
   private byte[] arena = new byte[FIRST_BYTES];
   private int[] ends = new int[32];

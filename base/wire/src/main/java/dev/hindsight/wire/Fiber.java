@@ -61,11 +61,11 @@ public final class Fiber extends Continuation {
           : ForkJoinPool.commonPool();
 
   /** Until it is in a loop's hands, a fiber has this share. */
-  private static final Share UNPLACED = new Share(new CpuAccount());
+  private static final ClientShare UNPLACED = new ClientShare(new CpuAccount());
 
   final EventExecutor loop;
   final long bornNanos = System.nanoTime();
-  Share share = UNPLACED;
+  ClientShare share = UNPLACED;
   long usedNanos;
   long elsewhereNanos;
 
@@ -144,7 +144,7 @@ public final class Fiber extends Continuation {
       return work.get();
     }
     CpuAccount account = caller.share.account;
-    Share share = account.isLimited() ? RunQueue.of(caller.loop).common : caller.share;
+    ClientShare share = account.isLimited() ? RunQueue.of(caller.loop).common : caller.share;
     return await(
         start(
             caller.loop,
@@ -168,7 +168,7 @@ public final class Fiber extends Continuation {
   }
 
   /** Has the calling fiber take its turns, and be charged, as this share of its loop. */
-  public static void join(Share share) {
+  public static void join(ClientShare share) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       fiber.share = share;
     }
@@ -221,8 +221,8 @@ public final class Fiber extends Continuation {
     if (!(getCurrentContinuation(SCOPE) instanceof Fiber fiber) || fiber.isHastened) {
       return () -> {};
     }
-    Share own = fiber.share;
-    fiber.share = new Share(own.account);
+    ClientShare own = fiber.share;
+    fiber.share = new ClientShare(own.account);
     fiber.isHastened = true;
     return () -> {
       fiber.share = own;
@@ -238,7 +238,7 @@ public final class Fiber extends Continuation {
   /** Makes the caller a long fiber that its loop does not count as work of its own. */
   static void borrowFor(CpuAccount account) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      fiber.share = new Share(account);
+      fiber.share = new ClientShare(account);
       fiber.isBorrowed = true;
       becomeLong();
     }
@@ -365,7 +365,7 @@ public final class Fiber extends Continuation {
    * Passes if the caller's slice is over. A computation that may be long calls this often, and
    * comes to share the loop as {@link RunQueue} says.
    */
-  public static void breathe() {
+  public static void maybeYield() {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       long now = System.nanoTime();
       if (now - fiber.wokenNanos > RunQueue.of(fiber.loop).sliceNanos(fiber.level(), now)) {
@@ -379,7 +379,7 @@ public final class Fiber extends Continuation {
    * Does work that cannot breathe, such as a sort: on another thread if the items are many. The
    * caller waits, so the work may use what is the caller's alone.
    */
-  public static <T> T inOneGo(long items, Supplier<T> work) {
+  public static <T> T offload(long items, Supplier<T> work) {
     if (items < MANY_ITEMS || !(getCurrentContinuation(SCOPE) instanceof Fiber fiber)) {
       return work.get();
     }

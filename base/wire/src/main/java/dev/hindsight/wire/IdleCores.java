@@ -46,7 +46,7 @@ public final class IdleCores<W> {
    * first failure stops the parts that have not begun, and is thrown here. Outside a fiber, the
    * caller does all the work.
    *
-   * @param parts each should take about a millisecond, or else call {@link Fiber#breathe}
+   * @param parts each should take about a millisecond, or else call {@link Fiber#maybeYield}
    * @param newWorker makes the state that parts are done with. It runs in the caller. A worker is
    *     used by one thread at a time
    * @param work does the part of that number. It must not touch the caller's connections
@@ -66,7 +66,7 @@ public final class IdleCores<W> {
           lookedNanos = now;
           recruit(now);
         }
-        Fiber.breathe();
+        Fiber.maybeYield();
       }
     } finally {
       next.set(parts);
@@ -128,7 +128,7 @@ public final class IdleCores<W> {
   private W help(EventExecutor loop, W worker, CpuAccount account) {
     Fiber.borrowFor(account);
     while (RunQueue.isIdle(loop, System.nanoTime()) && doPart(worker)) {
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
     helpedNanos.addAndGet(Fiber.usedNanos());
     return worker;

@@ -3,8 +3,8 @@ package dev.hindsight.wire;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Rations the slow work of a {@link Share} that has {@linkplain Pace#isLate late} fibers, which it
- * would hold up.
+ * Rations the slow work of a {@link ClientShare} that has {@linkplain Pace#isLate late} fibers,
+ * which it would hold up.
  *
  * <p>None is let in until the late ones have ended. The ration then grows again like a TCP window:
  * each fiber that ends without a long wait earns two more. So it is soon over on a loop that has

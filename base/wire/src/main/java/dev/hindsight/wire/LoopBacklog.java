@@ -80,7 +80,7 @@ public final class LoopBacklog {
     this.slow = slow;
   }
 
-  private Part partOf(Share share) {
+  private Part partOf(ClientShare share) {
     return slow ? share.slow : share.light;
   }
 
@@ -103,12 +103,12 @@ public final class LoopBacklog {
   }
 
   /** How many of them would go before another of this share. */
-  public int aheadOf(Share share) {
+  public int aheadOf(ClientShare share) {
     return (int) Math.min(pending, (long) partOf(share).pending * pendingShares);
   }
 
   /** For how long that one would wait. */
-  public long waitNanos(Share share, long now) {
+  public long waitNanos(ClientShare share, long now) {
     long ownNanos = partOf(share).pendingNanos;
     long fair = Math.max(Math.min(nanos(now), ownNanos * pendingShares), coldWaitNanos(share));
     long limited = (long) ((double) ownNanos / share.account.cores());
@@ -117,7 +117,7 @@ public final class LoopBacklog {
   }
 
   /** A lack of cores counts twice, since it also keeps the compilers from warming the code. */
-  private long coldWaitNanos(Share share) {
+  private long coldWaitNanos(ClientShare share) {
     if (!isCold()) {
       return 0;
     }
@@ -129,7 +129,7 @@ public final class LoopBacklog {
    * That wait by what the share's eldest fibers have met. Costs are learnt only as fibers end, and
    * leave out all else that the loop does, so a new or starved process is far slower than they say.
    */
-  public long waitByEldest(Share share, long now) {
+  public long waitByEldest(ClientShare share, long now) {
     Part part = partOf(share);
     if (part.ready.isEmpty()) {
       return 0;

@@ -37,8 +37,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private final boolean wantsSide;
   private final Sockets sockets;
   private final Services services;
-  private final List<Switchboard> boards = new ArrayList<>();
-  private final IdentityHashMap<EventExecutor, Switchboard> boardsByLoop = new IdentityHashMap<>();
+  private final List<PeerTable> boards = new ArrayList<>();
+  private final IdentityHashMap<EventExecutor, PeerTable> boardsByLoop = new IdentityHashMap<>();
   private final Map<String, Address> addresses = new ConcurrentHashMap<>();
   private volatile ToIntFunction<String> distances = _ -> 0;
   private volatile boolean closed;
@@ -64,16 +64,16 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this.cluster = cluster;
     this.self = self;
     this.loops = Loops.create("loop", loopCount);
-    loops.forEach(loop -> loop.execute(LoopWatch::watchOwnLoop));
+    loops.forEach(loop -> loop.execute(LoopWatchdog::watchOwnLoop));
     this.sockets = new Sockets(credentials);
     this.services = new Services(self);
     for (EventExecutor loop : loops) {
-      Switchboard board = new Switchboard(this, (EventLoop) loop);
+      PeerTable board = new PeerTable(this, (EventLoop) loop);
       boards.add(board);
       boardsByLoop.put(loop, board);
     }
     wantsSide = loopCount >= LEAST_LOOPS_FOR_SIDE;
-    boardsByLoop.put(side.next(), new Switchboard(this, side.next()));
+    boardsByLoop.put(side.next(), new PeerTable(this, side.next()));
   }
 
   /** Accepts connections, and returns the address with the port that it got. */
@@ -85,9 +85,10 @@ public final class NettyNetwork implements Network, AutoCloseable {
   }
 
   private void accept(Channel channel) {
-    Incoming incoming =
-        new Incoming(channel, services, Hello.addressedTo(cluster, self), level, () -> closed);
-    channel.pipeline().addLast(new FrameDecoder(incoming::onInput), incoming);
+    ServerConnection serverConnection =
+        new ServerConnection(
+            channel, services, Hello.addressedTo(cluster, self), level, () -> closed);
+    channel.pipeline().addLast(new FrameDecoder(serverConnection::onInput), serverConnection);
   }
 
   /** Says where a node is, at any time. Connections to its former address are dropped. */
@@ -121,7 +122,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   /** Hears that a loop finds a node silent, as it will at each tick while that lasts. */
   void foundSilent(String node) {
-    silentUntilNanos.put(node, System.nanoTime() + 2 * Switchboard.TICK_MILLIS * 1_000_000);
+    silentUntilNanos.put(node, System.nanoTime() + 2 * PeerTable.TICK_MILLIS * 1_000_000);
   }
 
   /** Says how far away each node is. See {@link #distance}. */
@@ -196,12 +197,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
     if (closed) {
       return false;
     }
-    Switchboard own = boardsByLoop.get(Fiber.currentLoop());
+    PeerTable own = boardsByLoop.get(Fiber.currentLoop());
     if (own != null) {
       action.accept(own.peer(node, apart));
       return true;
     }
-    Switchboard board = boards.get(Math.floorMod(node.hashCode(), boards.size()));
+    PeerTable board = boards.get(Math.floorMod(node.hashCode(), boards.size()));
     try {
       board.loop().execute(() -> action.accept(board.peer(node, apart)));
       return true;
@@ -219,7 +220,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    for (Switchboard board : boardsByLoop.values()) {
+    for (PeerTable board : boardsByLoop.values()) {
       if (!board.loop().isShuttingDown()) {
         board.loop().submit(() -> board.peers().forEach(Peer::close)).awaitUninterruptibly(2_000);
       }

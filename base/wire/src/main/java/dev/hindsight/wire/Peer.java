@@ -16,7 +16,7 @@ final class Peer {
 
   private record Call(int id, long deadlineNanos, CompletableFuture<byte[]> reply) {}
 
-  private final Switchboard board;
+  private final PeerTable board;
   private final String name;
   private final boolean isSelf;
   private final IntObjectMap<Call> calls = new IntObjectHashMap<>();
@@ -27,7 +27,7 @@ final class Peer {
   private String lastFailure = "";
   private boolean wasSilent;
 
-  Peer(Switchboard board, String name) {
+  Peer(PeerTable board, String name) {
     this.board = board;
     this.name = name;
     this.isSelf = name.equals(board.network().self());

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  *
  * <p>A fiber sinks a level once it has computed for 1, 10 and 100 ms. Of the levels that have work,
  * each gets twice the time of the next, and one that is alone gets all of it. Within a level,
- * {@link Share}s take turns. A share's eldest fiber goes first, so that few are half done, but its
- * long ones take turns.
+ * {@link ClientShare}s take turns. A share's eldest fiber goes first, so that few are half done,
+ * but its long ones take turns.
  *
  * <p>A fiber of the first level runs at once while none waits. After a few milliseconds of those,
  * the rest queue. So a loop that is behind still reads its sockets, and its backlog is here, where
@@ -86,18 +86,18 @@ public final class RunQueue {
   private static final Map<EventExecutor, RunQueue> ALL = new ConcurrentHashMap<>();
 
   /** Of the fibers that belong to no client. */
-  final Share common = new Share(new CpuAccount());
+  final ClientShare common = new ClientShare(new CpuAccount());
 
   /** The fibers that have begun, and not ended. */
   final Set<Fiber> unfinished = new HashSet<>();
 
-  private final Map<Integer, Share> guests = new HashMap<>();
+  private final Map<Integer, ClientShare> guests = new HashMap<>();
   private final EventExecutor loop;
   private final LongPredicate contended;
   private final Runnable drain = this::drain;
 
-  private final List<ArrayDeque<Share>> turns =
-      Stream.generate(ArrayDeque<Share>::new).limit(LINES).toList();
+  private final List<ArrayDeque<ClientShare>> turns =
+      Stream.generate(ArrayDeque<ClientShare>::new).limit(LINES).toList();
 
   /** The time that each level has had, times two to the level. The lowest goes next. */
   private final long[] virtualNanos = new long[LINES];
@@ -169,8 +169,8 @@ public final class RunQueue {
   }
 
   /** The share of another node's client, by its {@link Fiber#clientNumber}. */
-  public Share shareOf(int client) {
-    return guests.computeIfAbsent(client % MOST_GUESTS, _ -> new Share(common.account));
+  public ClientShare shareOf(int client) {
+    return guests.computeIfAbsent(client % MOST_GUESTS, _ -> new ClientShare(common.account));
   }
 
   public LoopBacklog light() {
@@ -185,7 +185,7 @@ public final class RunQueue {
    * Whether a share has used up its {@linkplain Lateness ration}. That counts only where light work
    * takes much of the loop, or cores are short: elsewhere its late fibers would gain nothing.
    */
-  public boolean isBehind(Share share, long now) {
+  public boolean isBehind(ClientShare share, long now) {
     if (share.lateness.hasRoom(now)) {
       return false;
     }
@@ -251,7 +251,7 @@ public final class RunQueue {
 
   /** Has the fiber take a step in its turn. */
   void add(Fiber fiber) {
-    Share share = fiber.share;
+    ClientShare share = fiber.share;
     fiber.leaveBacklog();
     fiber.isReady = true;
     fiber.readyNanos = System.nanoTime();
@@ -277,7 +277,7 @@ public final class RunQueue {
     drainSoon();
   }
 
-  private void giveTurn(Share share, int level) {
+  private void giveTurn(ClientShare share, int level) {
     if (turns.get(level).isEmpty()) {
       virtualNanos[level] = Math.max(virtualNanos[level], virtualNow);
     }
@@ -406,7 +406,7 @@ public final class RunQueue {
   }
 
   private void runNext(int level) {
-    Share share = turns.get(level).remove();
+    ClientShare share = turns.get(level).remove();
     long debtNanos =
         share.account.cores() < Double.POSITIVE_INFINITY
             ? share.account.debtNanos(System.nanoTime())
@@ -428,14 +428,14 @@ public final class RunQueue {
             && !share.account.isLimited();
   }
 
-  private void suspend(Share share, int level, long nanos) {
+  private void suspend(ClientShare share, int level, long nanos) {
     if (share.suspended == 0) {
       loop.schedule(() -> resume(share), nanos, TimeUnit.NANOSECONDS);
     }
     share.suspended |= 1 << level;
   }
 
-  private void resume(Share share) {
+  private void resume(ClientShare share) {
     for (int level = 0; level < LINES; level++) {
       if ((share.suspended >>> level & 1) != 0) {
         giveTurn(share, level);

@@ -31,7 +31,7 @@ class FiberTest {
         List.of(
             () -> Fiber.await(new CompletableFuture<>()),
             () -> Fiber.sleepNanos(TimeUnit.HOURS.toNanos(1)),
-            Fiber::breathe,
+            Fiber::maybeYield,
             () -> Fiber.afresh(() -> Fiber.await(new CompletableFuture<>())));
     Semaphore held = new Semaphore(waits.size());
     List<CompletableFuture<?>> fibers = new ArrayList<>();

@@ -31,7 +31,7 @@ class IdleCoresTest {
         Fiber.start(
             loops.next(),
             () -> {
-              Fiber.join(new Share(account));
+              Fiber.join(new ClientShare(account));
               return IdleCores.<List<Integer>>share(
                   200,
                   ArrayList::new,

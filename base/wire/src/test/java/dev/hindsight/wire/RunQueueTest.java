@@ -45,7 +45,7 @@ class RunQueueTest {
   }
 
   /** Starts long fibers of one share, which count their slices until they are told to stop. */
-  private void compute(Share share, int fibers, AtomicInteger slices, BooleanSupplier going) {
+  private void compute(ClientShare share, int fibers, AtomicInteger slices, BooleanSupplier going) {
     for (int i = 0; i < fibers; i++) {
       Fiber.start(
           own.next(),
@@ -73,8 +73,8 @@ class RunQueueTest {
     AtomicInteger one = new AtomicInteger();
     own.execute(
         () -> {
-          compute(new Share(new CpuAccount()), 50, many, () -> one.get() < 200);
-          compute(new Share(new CpuAccount()), 1, one, () -> one.get() < 200);
+          compute(new ClientShare(new CpuAccount()), 50, many, () -> one.get() < 200);
+          compute(new ClientShare(new CpuAccount()), 1, one, () -> one.get() < 200);
         });
     awaitCount(one, 200);
     assertTrue(many.get() <= 200 + 2 * 50, many + " slices");
@@ -84,7 +84,7 @@ class RunQueueTest {
   void aLongFiberThatIsHastenedGoesBeforeItsClientsOthers() {
     AtomicInteger others = new AtomicInteger();
     AtomicInteger hastened = new AtomicInteger();
-    Share share = new Share(new CpuAccount());
+    ClientShare share = new ClientShare(new CpuAccount());
     own.execute(
         () -> {
           compute(share, 10, others, () -> hastened.get() < 200);
@@ -113,7 +113,7 @@ class RunQueueTest {
       int usedMillis, int promisedMillis, boolean goesFirst) {
     AtomicInteger others = new AtomicInteger();
     AtomicInteger overdue = new AtomicInteger();
-    Share share = new Share(new CpuAccount());
+    ClientShare share = new ClientShare(new CpuAccount());
     int passed =
         Fiber.start(
                 own.next(),
@@ -141,7 +141,7 @@ class RunQueueTest {
     account.limitTo(0.1);
     AtomicInteger slices = new AtomicInteger();
     long start = System.nanoTime();
-    compute(new Share(account), 3, slices, () -> account.usedNanos() < 100 * MILLI);
+    compute(new ClientShare(account), 3, slices, () -> account.usedNanos() < 100 * MILLI);
     while (account.usedNanos() < 100 * MILLI) {
       LockSupport.parkNanos(MILLI);
     }
@@ -186,13 +186,13 @@ class RunQueueTest {
 
   @Test
   void aNewcomerWaitsForItsOwnBacklogAndNotForAFlood() {
-    Share flood = new Share(new CpuAccount());
-    Share polite = new Share(new CpuAccount());
+    ClientShare flood = new ClientShare(new CpuAccount());
+    ClientShare polite = new ClientShare(new CpuAccount());
     CompletableFuture<Boolean> snapshot = new CompletableFuture<>();
     Callable<List<Integer>> ahead =
         () -> {
           for (int i = 0; i < 101; i++) {
-            Share share = i == 0 ? polite : flood;
+            ClientShare share = i == 0 ? polite : flood;
             Fiber.start(
                 own.next(),
                 () -> {
@@ -209,7 +209,7 @@ class RunQueueTest {
 
   @Test
   void workThatIsAwayIsABacklogOnlyIfItOutlastsTheTrip() {
-    Share share = new Share(new CpuAccount());
+    ClientShare share = new ClientShare(new CpuAccount());
     share.light.learn(MILLI, MILLI);
     CompletableFuture<Boolean> snapshot = new CompletableFuture<>();
     IntFunction<Callable<Long>> backlogAfter =
@@ -232,7 +232,7 @@ class RunQueueTest {
 
   @Test
   void aPauseHardlyChangesWhatFibersAreExpectedToCost() {
-    Share share = new Share(new CpuAccount());
+    ClientShare share = new ClientShare(new CpuAccount());
     for (int i = 0; i < 1000; i++) {
       share.light.learn(MILLI / 5, MILLI / 5);
     }
@@ -243,8 +243,8 @@ class RunQueueTest {
   /** As in a new process: no fiber has ended, so none has shown what it costs. */
   @Test
   void aNewcomerExpectsToWaitLongerThanThoseThatStillDo() {
-    Share flood = new Share(new CpuAccount());
-    Share polite = new Share(new CpuAccount());
+    ClientShare flood = new ClientShare(new CpuAccount());
+    ClientShare polite = new ClientShare(new CpuAccount());
     Callable<List<Long>> waits =
         () -> {
           for (int i = 0; i < 100; i++) {
@@ -270,7 +270,7 @@ class RunQueueTest {
   /** As when a store that had stalled answers the queries of some seconds at once. */
   @Test
   void aWaitShowsThoughAnOlderFiberHasJustComeBack() {
-    Share share = new Share(new CpuAccount());
+    ClientShare share = new ClientShare(new CpuAccount());
     Function<CompletableFuture<Boolean>, Supplier<Boolean>> queuesAfter =
         reply ->
             () -> {
@@ -294,7 +294,7 @@ class RunQueueTest {
 
   @Test
   void fibersThatHaveWaitedForLongGetAsMuchTimeAsTheLoopsOtherWork() {
-    Share share = new Share(new CpuAccount());
+    ClientShare share = new ClientShare(new CpuAccount());
     long[] gapEnd = {System.nanoTime()};
     List<Long> turns = new ArrayList<>();
     CompletableFuture<Boolean> other = new CompletableFuture<>();
@@ -409,7 +409,7 @@ class RunQueueTest {
               () -> {
                 for (int i = 0; i < steps; i++) {
                   step.run();
-                  Fiber.breathe();
+                  Fiber.maybeYield();
                 }
                 return Fiber.isLong();
               }));

@@ -6,7 +6,7 @@ import java.math.RoundingMode;
 import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The numeric functions of the {@link Library}. Null stands for an error. */
+/** The numeric functions of the {@link FunctionLibrary}. Null stands for an error. */
 final class Arithmetic {
   private Arithmetic() {}
 

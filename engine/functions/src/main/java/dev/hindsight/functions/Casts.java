@@ -14,8 +14,8 @@ final class Casts {
   static boolean isTarget(String datatype) {
     return Term.typed("", datatype).kind() != TermKind.TYPED
         || IntegerRange.of(datatype) != null
-        || MomentType.named(datatype) != null
-        || Span.Type.named(datatype) != null
+        || DateTimeType.named(datatype) != null
+        || DurationValue.Type.named(datatype) != null
         || datatype.equals(ANY_URI);
   }
 
@@ -29,14 +29,14 @@ final class Casts {
           ? Term.typed(term.text().trim(), ANY_URI)
           : null;
     }
-    if (MomentType.named(datatype) != null || Span.Type.named(datatype) != null) {
+    if (DateTimeType.named(datatype) != null || DurationValue.Type.named(datatype) != null) {
       return toTime(written ? Term.typed(term.text().trim(), datatype) : term, datatype);
     }
     boolean derived = IntegerRange.of(datatype) != null;
     TermKind target = derived ? TermKind.INTEGER : Term.typed("", datatype).kind();
     Term source = written ? Term.of(target, term.text().trim()) : term;
     // A year is a number to everyone but XPath.
-    source = MomentType.of(source) == MomentType.YEAR ? Times.field(source, 'Y') : source;
+    source = DateTimeType.of(source) == DateTimeType.YEAR ? Times.field(source, 'Y') : source;
     Term result = source == null ? null : convert(source, target);
     if (result == null || !derived) {
       return result;
@@ -54,27 +54,28 @@ final class Casts {
     if (truth != null) {
       return Term.string(truth.toString());
     }
-    Moment moment = Moment.of(term);
-    Span span = Span.of(term);
-    Term canonical = moment != null ? moment.canonical() : span != null ? span.term() : null;
+    DateTimeValue dateTime = DateTimeValue.of(term);
+    DurationValue duration = DurationValue.of(term);
+    Term canonical =
+        dateTime != null ? dateTime.canonical() : duration != null ? duration.term() : null;
     return Strings.str(canonical == null ? term : canonical);
   }
 
   private static @Nullable Term toTime(Term term, String datatype) {
-    Moment moment = Moment.of(term);
-    Span span = Span.of(term);
+    DateTimeValue dateTime = DateTimeValue.of(term);
+    DurationValue duration = DurationValue.of(term);
     if (datatype.equals(term.datatype())) {
-      return moment == null && span == null ? null : term;
+      return dateTime == null && duration == null ? null : term;
     }
-    Span.Type spanType = Span.Type.named(datatype);
+    DurationValue.Type spanType = DurationValue.Type.named(datatype);
     if (spanType != null) {
-      return span == null ? null : span.as(spanType).term();
+      return duration == null ? null : duration.as(spanType).term();
     }
-    MomentType type = MomentType.named(datatype);
+    DateTimeType type = DateTimeType.named(datatype);
     Term cast =
-        moment == null || type == null || !moment.type().castsTo(type)
+        dateTime == null || type == null || !dateTime.type().castsTo(type)
             ? null
-            : moment.as(type).term();
+            : dateTime.as(type).term();
     return cast == null ? null : toTime(Term.typed(cast.text(), datatype), datatype);
   }
 

@@ -91,8 +91,8 @@ final class Comparisons {
     return Strings.isString(term)
         || Numeric.of(term) != null
         || booleanOf(term) != null
-        || Moment.of(term) != null
-        || Span.of(term) != null;
+        || DateTimeValue.of(term) != null
+        || DurationValue.of(term) != null;
   }
 
   private static Outcome compare(Term left, Term right) {
@@ -115,20 +115,20 @@ final class Comparisons {
           ? Outcome.INCOMPARABLE
           : Outcome.of(first.compareTo(second));
     }
-    if (Moment.isPlainDate(left) && Moment.isPlainDate(right)) {
+    if (DateTimeValue.isPlainDate(left) && DateTimeValue.isPlainDate(right)) {
       return Outcome.of(left.compareTo(right));
     }
-    Moment first = Moment.of(left);
+    DateTimeValue first = DateTimeValue.of(left);
     if (first == null) {
-      Span span = Span.of(left);
-      Span other = Span.of(right);
-      return span == null || other == null ? Outcome.INCOMPARABLE : span.compare(other);
+      DurationValue duration = DurationValue.of(left);
+      DurationValue other = DurationValue.of(right);
+      return duration == null || other == null ? Outcome.INCOMPARABLE : duration.compare(other);
     }
-    Moment second = Moment.of(right);
+    DateTimeValue second = DateTimeValue.of(right);
     if (second == null || first.type() != second.type()) {
       return Outcome.INCOMPARABLE;
     }
-    return first.type() == MomentType.DATE && first.isIndeterminateWith(second)
+    return first.type() == DateTimeType.DATE && first.isIndeterminateWith(second)
         ? Outcome.INDETERMINATE
         : Outcome.of(first.instant().compareTo(second.instant()));
   }

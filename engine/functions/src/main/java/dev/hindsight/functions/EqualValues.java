@@ -57,12 +57,12 @@ public final class EqualValues {
     if (truth != null) {
       return truth.hashCode();
     }
-    Moment moment = Moment.of(term);
-    if (moment != null) {
-      return moment.instant().stripTrailingZeros().hashCode();
+    DateTimeValue dateTime = DateTimeValue.of(term);
+    if (dateTime != null) {
+      return dateTime.instant().stripTrailingZeros().hashCode();
     }
-    Span span = Span.of(term);
-    return span != null ? span.rank().stripTrailingZeros().hashCode() : term.hash();
+    DurationValue duration = DurationValue.of(term);
+    return duration != null ? duration.rank().stripTrailingZeros().hashCode() : term.hash();
   }
 
   private static int hash(long value, int kind) {

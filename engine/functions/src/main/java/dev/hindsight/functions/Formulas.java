@@ -124,13 +124,13 @@ final class Formulas {
       case "md5" -> unary(in, term -> Strings.digest(term, "MD5"));
       case "sha1", "sha256", "sha384", "sha512" ->
           unary(in, term -> Strings.digest(term, "SHA-" + function.substring(3)));
-      case "now" -> row -> Moment.now(row.scope().nowMillis());
+      case "now" -> row -> DateTimeValue.now(row.scope().nowMillis());
       case "year", "month", "day" -> dateField(in, Character.toUpperCase(function.charAt(0)));
       case "hours", "minutes", "seconds" -> field(in, function.charAt(0));
       case "timezone" -> unary(in, Times::zoneOffset);
       case "tz" -> unary(in, Times::zoneText);
       default -> {
-        Library.Body body = Library.body(function, in.length);
+        FunctionLibrary.Body body = FunctionLibrary.body(function, in.length);
         yield variadic(in, (_, values) -> body.apply(values));
       }
     };

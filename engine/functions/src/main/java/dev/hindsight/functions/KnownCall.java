@@ -69,7 +69,7 @@ public record KnownCall(
   /** Throws, and names the cause, if no row can give this call a value. */
   public void check() {
     if (function.contains(":")) {
-      Library.body(function, arguments.size());
+      FunctionLibrary.body(function, arguments.size());
       checkPicture();
     } else if (function.equals(Search.MATCHES)) {
       Search.of(Objects.requireNonNull(constant(1)));
@@ -145,15 +145,15 @@ public record KnownCall(
       Term constant = constant(i);
       if (constant != null
           && Numeric.of(constant) == null
-          && Moment.of(constant) == null
-          && Span.of(constant) == null) {
+          && DateTimeValue.of(constant) == null
+          && DurationValue.of(constant) == null) {
         throw refusal(constant, "is no number, date or duration; to join strings, use CONCAT()");
       }
     }
   }
 
   private void checkPicture() {
-    Term picture = function.equals(Library.FORMAT_NUMBER) ? constant(1) : null;
+    Term picture = function.equals(FunctionLibrary.FORMAT_NUMBER) ? constant(1) : null;
     if (picture != null && NumberPicture.format(Term.integer(0), picture) == null) {
       throw refusal(picture, "is not one of XPath's pictures, such as \"#,##0.00\" or \"0.0e0\"");
     }
@@ -204,9 +204,10 @@ public record KnownCall(
   private void checkOperand(Term constant) {
     if (ON_STRINGS.contains(function)) {
       checkString(constant);
-    } else if (MomentType.of(constant) != null
-        ? Moment.of(constant) == null
-        : Span.Type.named(constant.datatype()) != null && Span.of(constant) == null) {
+    } else if (DateTimeType.of(constant) != null
+        ? DateTimeValue.of(constant) == null
+        : DurationValue.Type.named(constant.datatype()) != null
+            && DurationValue.of(constant) == null) {
       throw refusal(constant, "is not a well-formed value of its type");
     } else if (hasMisspeltType(constant)) {
       throw refusal(constant, "has a type with no order or arithmetic; check its spelling");

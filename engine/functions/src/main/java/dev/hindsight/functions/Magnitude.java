@@ -39,10 +39,11 @@ public record Magnitude(int scale, double value) {
       double value = number.promoted(Numeric.Type.DOUBLE);
       return Math.abs(value) < Float.MAX_VALUE ? new Magnitude(NUMBERS, value) : NONE;
     }
-    Moment moment = Moment.of(term);
-    return moment == null || !moment.type().has('Y')
+    DateTimeValue dateTime = DateTimeValue.of(term);
+    return dateTime == null || !dateTime.type().has('Y')
         ? NONE
-        : new Magnitude(FIRST_MOMENTS + moment.type().ordinal(), moment.instant().doubleValue());
+        : new Magnitude(
+            FIRST_MOMENTS + dateTime.type().ordinal(), dateTime.instant().doubleValue());
   }
 
   /** Values that are no further than this from one may lie on either side of it. */

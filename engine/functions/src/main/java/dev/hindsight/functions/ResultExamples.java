@@ -51,7 +51,7 @@ final class ResultExamples {
       case "now" -> MOMENT;
       default ->
           function.startsWith(TermKind.XSD) && Casts.isTarget(function)
-              ? Casts.cast(MomentType.named(function) == null ? NUMBER : MOMENT, function)
+              ? Casts.cast(DateTimeType.named(function) == null ? NUMBER : MOMENT, function)
               : null;
     };
   }

@@ -20,7 +20,7 @@ final class Scalar {
   static final int DOUBLE = 3;
   static final int BOOLEAN = 4;
 
-  /** A {@linkplain Moment#plainDate plain} one. */
+  /** A {@linkplain DateTimeValue#plainDate plain} one. */
   static final int DATE = 5;
 
   /** Its number is the instant, in seconds. */
@@ -72,7 +72,7 @@ final class Scalar {
           case DECIMAL -> parse(term, DECIMAL);
           case DOUBLE -> parse(term, DOUBLE);
           case DATE -> {
-            int date = Moment.plainDate(term.array(), term.offset(), term.length());
+            int date = DateTimeValue.plainDate(term.array(), term.offset(), term.length());
             yield date < 0 ? NONE : of(DATE, date, 0);
           }
           case BOOLEAN -> {
@@ -80,8 +80,8 @@ final class Scalar {
             yield truth == null ? NONE : truth ? TRUE : FALSE;
           }
           case DATE_TIME -> {
-            Moment moment = Moment.of(term.toTerm());
-            yield moment == null ? NONE : of(DATE_TIME, moment.instant());
+            DateTimeValue dateTime = DateTimeValue.of(term.toTerm());
+            yield dateTime == null ? NONE : of(DATE_TIME, dateTime.instant());
           }
           case TYPED -> {
             Numeric number = Numeric.of(term.toTerm());

@@ -44,15 +44,15 @@ record SortKey(Family family, @Nullable BigDecimal value, Term term, int textSta
     if (truth != null) {
       return new SortKey(Family.BOOLEAN, truth ? BigDecimal.ONE : BigDecimal.ZERO, term, 0);
     }
-    Moment moment = Moment.of(term);
-    if (moment != null) {
-      Family undated = moment.type() == MomentType.TIME ? Family.TIME : Family.RECURRING;
+    DateTimeValue dateTime = DateTimeValue.of(term);
+    if (dateTime != null) {
+      Family undated = dateTime.type() == DateTimeType.TIME ? Family.TIME : Family.RECURRING;
       return new SortKey(
-          moment.type().has('Y') ? Family.DATED : undated, moment.instant(), term, 0);
+          dateTime.type().has('Y') ? Family.DATED : undated, dateTime.instant(), term, 0);
     }
-    Span span = Span.of(term);
-    if (span != null) {
-      return new SortKey(Family.DURATION, span.rank(), term, 0);
+    DurationValue duration = DurationValue.of(term);
+    if (duration != null) {
+      return new SortKey(Family.DURATION, duration.rank(), term, 0);
     }
     Family family =
         switch (term.kind()) {

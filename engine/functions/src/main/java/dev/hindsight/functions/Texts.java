@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The string functions of the {@link Library}. Null stands for an error. */
+/** The string functions of the {@link FunctionLibrary}. Null stands for an error. */
 final class Texts {
   private static final Pattern SPACES = Pattern.compile("[ \\t\\r\\n]+");
   private static final int DROPPED = -1;

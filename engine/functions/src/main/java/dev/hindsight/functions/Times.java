@@ -11,8 +11,8 @@ final class Times {
 
   /** One of the four operations, on terms that are not both numbers. */
   static @Nullable Term apply(char operator, Term left, Term right) {
-    Span first = Span.of(left);
-    Span second = Span.of(right);
+    DurationValue first = DurationValue.of(left);
+    DurationValue second = DurationValue.of(right);
     if (first != null && second != null) {
       return between(operator, first, second);
     }
@@ -22,14 +22,14 @@ final class Times {
     if (first != null) {
       return operator == '-' ? null : withSpan(operator, right, first);
     }
-    Moment end = Moment.of(left);
-    Moment start = Moment.of(right);
+    DateTimeValue end = DateTimeValue.of(left);
+    DateTimeValue start = DateTimeValue.of(right);
     return operator == '-' && end != null && start != null && end.type() == start.type()
-        ? Span.ofSeconds(end.instant().subtract(start.instant())).term()
+        ? DurationValue.ofSeconds(end.instant().subtract(start.instant())).term()
         : null;
   }
 
-  private static @Nullable Term between(char operator, Span left, Span right) {
+  private static @Nullable Term between(char operator, DurationValue left, DurationValue right) {
     if (operator == '/') {
       Numeric ratio = left.ratio(right);
       return ratio == null ? null : ratio.term();
@@ -37,72 +37,75 @@ final class Times {
     return operator == '*' ? null : left.plus(operator == '+' ? right : right.negate()).term();
   }
 
-  private static @Nullable Term withSpan(char operator, Term other, Span span) {
+  private static @Nullable Term withSpan(char operator, Term other, DurationValue duration) {
     if (operator == '*' || operator == '/') {
       Numeric number = Numeric.of(other);
       if (number != null && operator == '/' && Double.isInfinite(number.real())) {
-        return span.scaled(BigDecimal.ZERO, BigDecimal.ONE).term();
+        return duration.scaled(BigDecimal.ZERO, BigDecimal.ONE).term();
       }
       if (number == null || !number.isFinite() || (operator == '/' && !number.isTrue())) {
         return null;
       }
       return operator == '*'
-          ? span.scaled(number.decimal(), BigDecimal.ONE).term()
-          : span.scaled(BigDecimal.ONE, number.decimal()).term();
+          ? duration.scaled(number.decimal(), BigDecimal.ONE).term()
+          : duration.scaled(BigDecimal.ONE, number.decimal()).term();
     }
-    Moment moment = Moment.of(other);
-    Span added = operator == '+' ? span : span.negate();
-    return moment == null ? null : moment.plus(added.months(), added.seconds()).term();
+    DateTimeValue dateTime = DateTimeValue.of(other);
+    DurationValue added = operator == '+' ? duration : duration.negate();
+    return dateTime == null ? null : dateTime.plus(added.months(), added.seconds()).term();
   }
 
   static @Nullable Term negate(Term term) {
-    Span span = Span.of(term);
-    return span == null ? null : span.negate().term();
+    DurationValue duration = DurationValue.of(term);
+    return duration == null ? null : duration.negate().term();
   }
 
   /** One of {@code YMDhms}, of a date, a time or a duration. */
   static @Nullable Term field(Term term, char field) {
-    Moment moment = Moment.of(term);
-    Span span = moment == null ? Span.of(term) : null;
+    DateTimeValue dateTime = DateTimeValue.of(term);
+    DurationValue duration = dateTime == null ? DurationValue.of(term) : null;
     BigDecimal value =
-        moment != null && moment.type().has(field)
-            ? moment.local().field(field)
-            : span == null ? null : span.field(field);
+        dateTime != null && dateTime.type().has(field)
+            ? dateTime.local().field(field)
+            : duration == null ? null : duration.field(field);
     return value == null
         ? null
         : Term.of(field == 's' ? TermKind.DECIMAL : TermKind.INTEGER, value.toPlainString());
   }
 
   static @Nullable Term zoneText(Term term) {
-    Moment moment = Moment.of(term);
-    return moment == null ? null : Term.string(moment.zone());
+    DateTimeValue dateTime = DateTimeValue.of(term);
+    return dateTime == null ? null : Term.string(dateTime.zone());
   }
 
   static @Nullable Term zoneOffset(Term term) {
-    Moment moment = Moment.of(term);
-    return moment == null || moment.zone().isEmpty()
+    DateTimeValue dateTime = DateTimeValue.of(term);
+    return dateTime == null || dateTime.zone().isEmpty()
         ? null
-        : Span.ofSeconds(moment.offsetSeconds()).term();
+        : DurationValue.ofSeconds(dateTime.offsetSeconds()).term();
   }
 
   /** A moment in the zone with the given offset, or in UTC. An empty string removes the zone. */
   static @Nullable Term adjust(Term[] values) {
-    Moment moment = Moment.of(values[0]);
-    if (moment != null && values.length > 1 && values[1].equals(Strings.EMPTY)) {
-      return new Moment(moment.type(), moment.local(), "").term();
+    DateTimeValue dateTime = DateTimeValue.of(values[0]);
+    if (dateTime != null && values.length > 1 && values[1].equals(Strings.EMPTY)) {
+      return new DateTimeValue(dateTime.type(), dateTime.local(), "").term();
     }
-    Span offset = values.length > 1 ? Span.of(values[1]) : Span.ofSeconds(BigDecimal.ZERO);
-    Moment adjusted =
-        moment == null || offset == null || offset.months().signum() != 0
+    DurationValue offset =
+        values.length > 1 ? DurationValue.of(values[1]) : DurationValue.ofSeconds(BigDecimal.ZERO);
+    DateTimeValue adjusted =
+        dateTime == null || offset == null || offset.months().signum() != 0
             ? null
-            : moment.inZone(offset.seconds());
+            : dateTime.inZone(offset.seconds());
     return adjusted == null ? null : adjusted.term();
   }
 
   /** The dateTime of a date and a time, whose zones must not differ. */
   static @Nullable Term combine(Term[] values) {
-    Moment date = MomentType.of(values[0]) == MomentType.DATE ? Moment.of(values[0]) : null;
-    Moment time = MomentType.of(values[1]) == MomentType.TIME ? Moment.of(values[1]) : null;
+    DateTimeValue date =
+        DateTimeType.of(values[0]) == DateTimeType.DATE ? DateTimeValue.of(values[0]) : null;
+    DateTimeValue time =
+        DateTimeType.of(values[1]) == DateTimeType.TIME ? DateTimeValue.of(values[1]) : null;
     if (date == null || time == null) {
       return null;
     }
@@ -110,9 +113,9 @@ final class Times {
     if (bothZoned && date.offsetSeconds().compareTo(time.offsetSeconds()) != 0) {
       return null;
     }
-    return new Moment(
-            MomentType.DATE_TIME, date.local(), date.zone().isEmpty() ? time.zone() : date.zone())
-        .plus(BigDecimal.ZERO, time.local().sinceEpoch().remainder(Civil.SECONDS_PER_DAY))
+    return new DateTimeValue(
+            DateTimeType.DATE_TIME, date.local(), date.zone().isEmpty() ? time.zone() : date.zone())
+        .plus(BigDecimal.ZERO, time.local().sinceEpoch().remainder(CivilTime.SECONDS_PER_DAY))
         .term();
   }
 }

@@ -77,10 +77,10 @@ final class BestPlanSearch {
     remaining =
         shapes.stream()
             .flatMap(shape -> shape.knownClasses.values().stream())
-            .filter(knownClass -> !knownClass.study.panel.isEmpty())
+            .filter(knownClass -> !knownClass.classState.panel.isEmpty())
             .map(
                 knownClass ->
-                    new Subject(knownClass, knownClass.selected(), knownClass.study.queries))
+                    new Subject(knownClass, knownClass.selected(), knownClass.classState.queries))
             .sorted(Comparator.comparingDouble(Subject::micros).reversed())
             .collect(Collectors.toCollection(ArrayDeque::new));
     allQueries = remaining.stream().mapToLong(Subject::queries).sum();
@@ -99,7 +99,7 @@ final class BestPlanSearch {
       return CompletableFuture.completedFuture(true);
     }
     KnownClass knownClass = subject.knownClass();
-    List<QuerySample.Recent> panel = knownClass.study.panel.shuffled();
+    List<QuerySample.Recent> panel = knownClass.classState.panel.shuffled();
     List<Choices> proven = Candidates.proven(knownClass, knownClass.selected()).toList();
     return laboratory
         .measure(
@@ -132,15 +132,16 @@ final class BestPlanSearch {
     for (int attempt = 0; attempt < ATTEMPTS + proven.size(); attempt++) {
       trial.samples().listIterator(absorbed).forEachRemaining(history::add);
       absorbed = trial.samples().size();
-      Beliefs beliefs = selector.beliefs(knownClass).given(List.copyOf(history.steps().values()));
+      CardinalityModel model =
+          selector.beliefs(knownClass).given(List.copyOf(history.steps().values()));
       int turn = attempt - proven.size();
       Choices plan =
           turn < 0
               ? proven.get(attempt)
               : selector.plan(
-                  knownClass, () -> propose(knownClass, selection.catalog(), beliefs, turn));
+                  knownClass, () -> propose(knownClass, selection.catalog(), model, turn));
       if (tried.add(plan.id())) {
-        Choices costed = knownClass.cost(selection.catalog(), beliefs.likeliest(), plan);
+        Choices costed = knownClass.cost(selection.catalog(), model.likeliest(), plan);
         double micros = total(trial, selector.prepare(knownClass, costed), panel, best);
         winner = micros < best ? plan : winner;
         best = Math.min(best, micros);
@@ -162,12 +163,12 @@ final class BestPlanSearch {
 
   /** In turn: the model's best, a plan for a far-fetched world, and a plan that owes it nothing. */
   private static Choices propose(
-      KnownClass knownClass, Catalog catalog, Beliefs beliefs, int turn) {
+      KnownClass knownClass, Catalog catalog, CardinalityModel model, int turn) {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     return switch (turn % 5) {
-      case 0 -> knownClass.choose(catalog, beliefs.likeliest());
+      case 0 -> knownClass.choose(catalog, model.likeliest());
       case 1 -> Optimizer.random(knownClass.shape.outline, catalog, random);
-      default -> knownClass.choose(catalog, beliefs.draw(random.nextLong(), turn % 5 - 1));
+      default -> knownClass.choose(catalog, model.draw(random.nextLong(), turn % 5 - 1));
     };
   }
 

@@ -25,18 +25,19 @@ final class Candidates {
   private Candidates() {}
 
   /** The most promising plan that has not lost a trial, if the model sees any. */
-  static @Nullable Choices next(KnownClass knownClass, Selection selection, Beliefs beliefs) {
-    Study study = knownClass.study;
+  static @Nullable Choices next(
+      KnownClass knownClass, Selection selection, CardinalityModel model) {
+    ClassState classState = knownClass.classState;
     Catalog catalog = selection.catalog();
     Choices incumbent = selection.plan().choices();
     Predicate<Choices> isNew =
-        plan -> plan.id() != incumbent.id() && !study.verdicts.containsKey(plan.id());
-    Estimates likeliest = beliefs.likeliest();
+        plan -> plan.id() != incumbent.id() && !classState.verdicts.containsKey(plan.id());
+    Estimates likeliest = model.likeliest();
     double bar = knownClass.cost(catalog, likeliest, incumbent).costMicros();
 
     Choices best =
-        knownClass.choose(catalog, study.misses % 2 == 0 ? beliefs.cautious() : likeliest);
-    if (isNew.test(best) && best.costMicros() < Contest.MARGIN * bar) {
+        knownClass.choose(catalog, classState.misses % 2 == 0 ? model.cautious() : likeliest);
+    if (isNew.test(best) && best.costMicros() < PairedComparison.MARGIN * bar) {
       return knownClass.cost(catalog, likeliest, best);
     }
     Optional<Choices> proven =
@@ -49,7 +50,7 @@ final class Candidates {
       return proven.get();
     }
     ThreadLocalRandom random = ThreadLocalRandom.current();
-    if (study.misses % 2 == 0) {
+    if (classState.misses % 2 == 0) {
       Optional<Choices> near =
           neighbours(incumbent, random)
               .filter(isNew)
@@ -65,11 +66,11 @@ final class Candidates {
       }
     }
     for (int draw = 0; draw < DRAWS; draw++) {
-      Estimates world = beliefs.draw(random.nextLong(), 1 + 0.5 * draw);
+      Estimates world = model.draw(random.nextLong(), 1 + 0.5 * draw);
       Choices plan = knownClass.choose(catalog, world);
       if (isNew.test(plan)
           && plan.costMicros()
-              < Contest.MARGIN * knownClass.cost(catalog, world, incumbent).costMicros()) {
+              < PairedComparison.MARGIN * knownClass.cost(catalog, world, incumbent).costMicros()) {
         return knownClass.cost(catalog, likeliest, plan);
       }
     }
@@ -131,7 +132,7 @@ final class Candidates {
             .flatMap(sibling -> Stream.ofNullable(sibling.selection.get()))
             .map(theirs -> theirs.plan().choices());
     return Stream.of(
-            Stream.ofNullable(knownClass.study.suggestion),
+            Stream.ofNullable(knownClass.classState.suggestion),
             Stream.ofNullable(selection.plan().detours()).flatMap(all -> all.best().stream()),
             siblings,
             Stream.of(selection.baseline().choices()))

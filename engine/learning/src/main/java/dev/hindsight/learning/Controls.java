@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 /** What an operator can do to a shape's plans. Each is a decision, and travels like any other. */
 final class Controls {
   private final Decisions decisions;
-  private final Guard guard;
-  private final PeerNews peers;
+  private final RegressionGuard guard;
+  private final PeerBroadcast peers;
 
-  Controls(Decisions decisions, Guard guard, PeerNews peers) {
+  Controls(Decisions decisions, RegressionGuard guard, PeerBroadcast peers) {
     this.peers = peers;
     this.decisions = decisions;
     this.guard = guard;
@@ -68,11 +68,11 @@ final class Controls {
     classes.removeIf(Decisions::isPin);
     classes.forEach(key -> decide(decisions.next(shape.id, key, null, 0, reason)));
     for (KnownClass knownClass : shape.knownClasses.values()) {
-      knownClass.study.history = new ClassHistory();
-      knownClass.study.restart();
-      knownClass.study.revoked = false;
-      knownClass.study.contested = false;
-      knownClass.study.panel.clear();
+      knownClass.classState.history = new ClassHistory();
+      knownClass.classState.restart();
+      knownClass.classState.revoked = false;
+      knownClass.classState.contested = false;
+      knownClass.classState.panel.clear();
       knownClass.fanOuts = Map.of();
       knownClass.forgetHeavy();
     }

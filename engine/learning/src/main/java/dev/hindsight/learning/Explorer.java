@@ -61,11 +61,11 @@ final class Explorer {
   private static final int MAX_DOUBLINGS = 12;
   private static final long MAX_TURN_NANOS = 20_000_000;
 
-  private record Result(Contest contest, boolean slow) {}
+  private record Result(PairedComparison comparison, boolean slow) {}
 
   private final TrialRunner laboratory;
   private final Selector selector;
-  private final Guard guard;
+  private final RegressionGuard guard;
   private final SearchOrder turns;
   private final Set<KnownClass> waiting = new HashSet<>();
   private double purseMicros = FULL_PURSE_MICROS;
@@ -74,7 +74,7 @@ final class Explorer {
   /** How many may run at once. Only searches that keep winning may make users feel them. */
   private int width = MAX_RUNNING;
 
-  Explorer(TrialRunner laboratory, Selector selector, Guard guard, SearchOrder turns) {
+  Explorer(TrialRunner laboratory, Selector selector, RegressionGuard guard, SearchOrder turns) {
     this.turns = turns;
     this.laboratory = laboratory;
     this.selector = selector;
@@ -87,14 +87,14 @@ final class Explorer {
   }
 
   void onTraffic(KnownClass knownClass, double micros, long nowNanos) {
-    double saved = knownClass.selected().isLearned() ? knownClass.study.gain - 1 : 0;
+    double saved = knownClass.selected().isLearned() ? knownClass.classState.gain - 1 : 0;
     double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
     deposit(share * micros);
     turns.catchUp(knownClass);
-    knownClass.study.microsSinceSearch += micros;
-    if (enlist(knownClass) && !knownClass.study.onTrial) {
-      knownClass.study.silentSinceNanos =
-          Math.max(knownClass.study.silentSinceNanos - nowNanos, 0) + nowNanos;
+    knownClass.classState.microsSinceSearch += micros;
+    if (enlist(knownClass) && !knownClass.classState.onTrial) {
+      knownClass.classState.silentSinceNanos =
+          Math.max(knownClass.classState.silentSinceNanos - nowNanos, 0) + nowNanos;
     }
   }
 
@@ -109,7 +109,7 @@ final class Explorer {
     do {
       KnownClass knownClass =
           waiting.stream()
-              .filter(candidate -> !candidate.study.onTrial && turns.isMine(candidate, start))
+              .filter(candidate -> !candidate.classState.onTrial && turns.isMine(candidate, start))
               .max(Comparator.comparingDouble(Explorer::promise))
               .orElse(null);
       if (knownClass == null) {
@@ -126,16 +126,18 @@ final class Explorer {
 
   private static double promise(KnownClass knownClass) {
     return Math.scalb(
-        knownClass.study.microsSinceSearch, -Math.min(knownClass.study.misses / 2, MAX_DOUBLINGS));
+        knownClass.classState.microsSinceSearch,
+        -Math.min(knownClass.classState.misses / 2, MAX_DOUBLINGS));
   }
 
   private static boolean isDue(KnownClass knownClass) {
-    Study study = knownClass.study;
-    return study.queries >= LEAST_QUERIES
-        && !study.panel.isEmpty()
+    ClassState classState = knownClass.classState;
+    return classState.queries >= LEAST_QUERIES
+        && !classState.panel.isEmpty()
         && (!ShapeClass.isOnCopy(knownClass.shapeClass())
-            || study.microsSinceSearch >= LEAST_ON_COPY_MICROS)
-        && (study.misses < FREE_MISSES || promise(knownClass) >= PATIENCE * study.lastSearchMicros)
+            || classState.microsSinceSearch >= LEAST_ON_COPY_MICROS)
+        && (classState.misses < FREE_MISSES
+            || promise(knownClass) >= PATIENCE * classState.lastSearchMicros)
         && !knownClass.selected().pinned();
   }
 
@@ -150,22 +152,22 @@ final class Explorer {
   private void search(KnownClass knownClass) {
     Selection selection = knownClass.selected();
     double start = threadMicros();
-    knownClass.fanOuts = Map.copyOf(knownClass.study.history.steps());
+    knownClass.fanOuts = Map.copyOf(knownClass.classState.history.steps());
     Choices candidate = Candidates.next(knownClass, selection, selector.beliefs(knownClass));
     double planningMicros = threadMicros() - start;
-    if (candidate == null || selection.pinned() || knownClass.study.panel.isEmpty()) {
+    if (candidate == null || selection.pinned() || knownClass.classState.panel.isEmpty()) {
       missed(knownClass, planningMicros, true);
       return;
     }
     PreparedPlan challenger = selector.prepare(knownClass, candidate);
-    List<QuerySample.Recent> panel = knownClass.study.panel.shuffled();
+    List<QuerySample.Recent> panel = knownClass.classState.panel.shuffled();
     // Set aside until it ends, or many heavy searches could start on the same money.
     double stake =
         Math.min(
             Trial.BUDGET_MICROS, panel.stream().mapToDouble(QuerySample.Recent::micros).sum() / 2);
     purseMicros -= stake;
     running++;
-    knownClass.study.onTrial = true;
+    knownClass.classState.onTrial = true;
     turns.tell(knownClass);
     laboratory
         .run(
@@ -179,7 +181,7 @@ final class Explorer {
             outcome -> {
               running--;
               deposit(stake);
-              knownClass.study.onTrial = false;
+              knownClass.classState.onTrial = false;
               judge(
                   knownClass,
                   selection,
@@ -195,22 +197,22 @@ final class Explorer {
       KnownClass knownClass,
       Selection selection,
       PreparedPlan challenger,
-      TrialRunner.Outcome<Contest> tried) {
-    Contest contest = tried.result();
-    if (contest == null
-        || !contest.isWon()
+      TrialRunner.Outcome<PairedComparison> tried) {
+    PairedComparison comparison = tried.result();
+    if (comparison == null
+        || !comparison.isWon()
         || challenger.id().equals(selection.baseline().id())
-        || isClearWin(knownClass, selection, contest)) {
+        || isClearWin(knownClass, selection, comparison)) {
       return CompletableFuture.completedFuture(
           new TrialRunner.Outcome<>(
-              contest == null ? null : new Result(contest, false), tried.spentMicros()));
+              comparison == null ? null : new Result(comparison, false), tried.spentMicros()));
     }
-    if (knownClass.study.panel.size() < LEAST_QUERIES_TO_ENTER) {
+    if (knownClass.classState.panel.size() < LEAST_QUERIES_TO_ENTER) {
       return CompletableFuture.completedFuture(
           new TrialRunner.Outcome<>(null, tried.spentMicros()));
     }
     List<Trial.Bout> bouts =
-        Trial.Bout.all(knownClass, selection, challenger, knownClass.study.panel.shuffled());
+        Trial.Bout.all(knownClass, selection, challenger, knownClass.classState.panel.shuffled());
     return laboratory
         .run(knownClass, trial -> trial.duel(PlanComparison.forEntry(), bouts))
         .thenApply(
@@ -219,20 +221,22 @@ final class Explorer {
               return new TrialRunner.Outcome<>(
                   duel == null || !duel.isBorneOut()
                       ? null
-                      : new Result(contest, duel.verdict() != PlanComparison.Verdict.HOLDS),
+                      : new Result(comparison, duel.verdict() != PlanComparison.Verdict.HOLDS),
                   tried.spentMicros() + timed.spentMicros());
             });
   }
 
   /** Whether even a middling query needs so much less work that it will be quicker too. */
-  private static boolean isClearWin(KnownClass knownClass, Selection tried, Contest contest) {
-    return !knownClass.study.revoked
-        && gain(knownClass, tried, Math.max(contest.ratio(), contest.medianRatio())) >= CLEAR_GAIN;
+  private static boolean isClearWin(
+      KnownClass knownClass, Selection tried, PairedComparison comparison) {
+    return !knownClass.classState.revoked
+        && gain(knownClass, tried, Math.max(comparison.ratio(), comparison.medianRatio()))
+            >= CLEAR_GAIN;
   }
 
   /** The baseline's work over that of a challenger which needs this share of the incumbent's. */
   private static double gain(KnownClass knownClass, Selection tried, double ratio) {
-    return (tried.isLearned() ? knownClass.study.gain : 1) / Math.max(1e-6, ratio);
+    return (tried.isLearned() ? knownClass.classState.gain : 1) / Math.max(1e-6, ratio);
   }
 
   private void judge(
@@ -247,39 +251,40 @@ final class Explorer {
       return;
     }
 
-    Contest contest = result.contest();
+    PairedComparison comparison = result.comparison();
     String evidence =
         String.format(
             Locale.ROOT,
             "%.2g of the work of plan %s in %d trials, %.3f ms against %.3f ms a query",
-            contest.ratio(),
+            comparison.ratio(),
             tried.plan().id(),
-            contest.pairs(),
-            contest.meanMicros() / 1000,
-            contest.incumbentMeanMicros() / 1000);
-    if (contest.isWon() && !result.slow()) {
+            comparison.pairs(),
+            comparison.meanMicros() / 1000,
+            comparison.incumbentMeanMicros() / 1000);
+    if (comparison.isWon() && !result.slow()) {
       String bound =
-          String.format(Locale.ROOT, " (95%% bound on the share: %.2g)", contest.upperBound());
-      guard.adopt(knownClass, challenger, contest.meanMicros(), "needed " + evidence + bound);
+          String.format(Locale.ROOT, " (95%% bound on the share: %.2g)", comparison.upperBound());
+      guard.adopt(knownClass, challenger, comparison.meanMicros(), "needed " + evidence + bound);
       if (!knownClass.selected().plan().id().equals(challenger.id())) {
         // Decisions no longer reach a class whose shape was evicted. It would win again for ever.
         missed(knownClass, micros, false);
         return;
       }
-      knownClass.study.gain = gain(knownClass, tried, contest.ratio());
-      double savedPerRun = contest.meanMicros() * (1 / Math.max(1e-6, contest.ratio()) - 1);
+      knownClass.classState.gain = gain(knownClass, tried, comparison.ratio());
+      double savedPerRun = comparison.meanMicros() * (1 / Math.max(1e-6, comparison.ratio()) - 1);
       deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));
       width = Math.min(MAX_RUNNING, width + WIDENING);
-      knownClass.study.misses = 0;
+      knownClass.classState.misses = 0;
       turns.tell(knownClass);
       enlist(knownClass);
       return;
     }
     if (result.slow()) {
-      knownClass.study.reject(
+      knownClass.classState.reject(
           challenger.choices().id(), "needed " + evidence + ", but was slower than the baseline");
-    } else if (contest.ratio() > Contest.MARGIN || contest.pairs() == QuerySample.SIZE) {
-      knownClass.study.reject(
+    } else if (comparison.ratio() > PairedComparison.MARGIN
+        || comparison.pairs() == QuerySample.SIZE) {
+      knownClass.classState.reject(
           challenger.choices().id(), "not clearly better: needed at least " + evidence);
     }
     width = Math.max(1, width - 1);
@@ -288,14 +293,14 @@ final class Explorer {
 
   /** Unless {@code mayGoOn}, the next search waits for more of the class's queries. */
   private void missed(KnownClass knownClass, double micros, boolean mayGoOn) {
-    Study study = knownClass.study;
+    ClassState classState = knownClass.classState;
     purseMicros -= micros;
-    study.lastSearchMicros = micros;
-    if (study.misses % MISSES_TO_RETRY == MISSES_TO_RETRY - 1) {
-      study.verdicts.clear();
+    classState.lastSearchMicros = micros;
+    if (classState.misses % MISSES_TO_RETRY == MISSES_TO_RETRY - 1) {
+      classState.verdicts.clear();
     }
-    if (++study.misses >= FREE_MISSES) {
-      study.microsSinceSearch = 0;
+    if (++classState.misses >= FREE_MISSES) {
+      classState.microsSinceSearch = 0;
     } else if (mayGoOn) {
       enlist(knownClass);
     }

@@ -39,7 +39,7 @@ final class KnownClass {
   /** The planning that is under way off the event loops, if any. */
   final AtomicReference<@Nullable CompletableFuture<Selection>> planning = new AtomicReference<>();
 
-  /** A copy of the fan-outs in {@link Study#history}, for the event loops. */
+  /** A copy of the fan-outs in {@link ClassState#history}, for the event loops. */
   volatile Map<Long, FanOut> fanOuts = Map.of();
 
   /** Whether so little is known that each run should be reported whole. */
@@ -57,7 +57,7 @@ final class KnownClass {
   final RestartCredit restarts = new RestartCredit();
 
   /** Owned by the learning thread. */
-  final Study study = new Study();
+  final ClassState classState = new ClassState();
 
   private final Set<Integer> heavyConstants = ConcurrentHashMap.newKeySet();
 
@@ -111,7 +111,7 @@ final class KnownClass {
 
   /** No trial goes on with a query that its user gave up. Call it on the learning thread. */
   void abandon(Query query) {
-    study.panel.withdraw(query);
+    classState.panel.withdraw(query);
     Query replay = replaying;
     if (replay != null && Arrays.equals(replay.parameters(), query.parameters())) {
       replay.deadline().cancel();

@@ -2,7 +2,7 @@ package dev.hindsight.learning;
 
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.query.Query;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,7 +28,7 @@ final class KnownShape {
   private static final long COARSE_KEY = 0x7F | ShapeClass.ON_COPY << 1;
 
   final String id;
-  final Outline outline;
+  final QueryBlocks outline;
 
   /** Trials never send another endpoint a query that no user asked for. */
   final boolean isReplayable;
@@ -53,7 +53,7 @@ final class KnownShape {
   KnownShape(Shape shape, Arrival arrival) {
     this.arrival = arrival;
     id = shape.id();
-    outline = Outline.of(shape);
+    outline = QueryBlocks.of(shape);
     isReplayable = !outline.callsService();
   }
 

@@ -3,7 +3,7 @@ package dev.hindsight.learning;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.algebra.Shape;
-import dev.hindsight.core.Sightings;
+import dev.hindsight.core.Doorkeeper;
 import dev.hindsight.query.HotReads;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,7 +43,7 @@ final class KnownShapes {
   private final AtomicReferenceArray<@Nullable KnownShape> passing =
       new AtomicReferenceArray<>(PASSING_SLOTS);
 
-  private final Sightings sightings = new Sightings();
+  private final Doorkeeper doorkeeper = new Doorkeeper();
   private final Decisions decisions;
   private final LongSupplier nanoTime;
 
@@ -70,7 +70,7 @@ final class KnownShapes {
     if (known != null && known.id.equals(id)) {
       return known;
     }
-    if (sightings.again(id.hashCode()) || decisions.concern(id)) {
+    if (doorkeeper.again(id.hashCode()) || decisions.concern(id)) {
       return keep(shape, KnownShape.Arrival.RETURNING);
     }
     if (takeRation()) {

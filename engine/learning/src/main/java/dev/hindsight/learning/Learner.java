@@ -16,7 +16,7 @@ import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
@@ -80,11 +80,11 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private final LogClient log;
   private final Selector selector;
   private final TrialRunner laboratory;
-  private final Guard guard;
+  private final RegressionGuard guard;
   private final Explorer explorer;
   private final SampleIntake intake;
   private final Controls controls;
-  private final PeerNews peers;
+  private final PeerBroadcast peers;
   private final SearchOrder turns;
 
   /** Many gateways each call less often, so that planners get about as many calls as from few. */
@@ -107,8 +107,10 @@ public final class Learner implements QueryRunner, AutoCloseable {
     ticksPerExchange =
         Math.clamp(
             gateways.size() / GATEWAYS_PER_TICK, LEAST_TICKS_PER_EXCHANGE, MOST_TICKS_PER_EXCHANGE);
-    peers = new PeerNews(network, gateways);
-    guard = new Guard(peers, shapes::find, decisions, selector, laboratory, log, System::nanoTime);
+    peers = new PeerBroadcast(network, gateways);
+    guard =
+        new RegressionGuard(
+            peers, shapes::find, decisions, selector, laboratory, log, System::nanoTime);
     turns = new SearchOrder(peers);
     explorer = new Explorer(laboratory, selector, guard, turns);
     intake = new SampleIntake(log, decisions, explorer, guard, new RestartGuard(laboratory));
@@ -196,13 +198,13 @@ public final class Learner implements QueryRunner, AutoCloseable {
    */
   private Map<String, Object> explainWithinRights(
       KnownClass knownClass, Query query, boolean analyze) {
-    Outline outline = knownClass.shape.outline;
+    QueryBlocks blocks = knownClass.shape.outline;
     Choices choices =
         selector.plan(
             knownClass,
             query.deadline(),
-            () -> Optimizer.within(query.stores(), outline, query.parameters(), query.catalog()));
-    PreparedPlan plan = new PreparedPlan(outline, choices);
+            () -> Optimizer.within(query.stores(), blocks, query.parameters(), query.catalog()));
+    PreparedPlan plan = new PreparedPlan(blocks, choices);
     Selection selection = Selection.ofBaseline(query.catalog(), plan, WITHIN_RIGHTS, 0);
     Trial.Run actual = null;
     StepClock clock = new StepClock(System::nanoTime);
@@ -384,7 +386,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private CompletableFuture<byte[]> hearFromGateway(byte[] message) {
     return CompletableFuture.supplyAsync(
         () -> {
-          PeerNews.News news = peers.hear(message);
+          PeerBroadcast.News news = peers.hear(message);
           news.decisions().forEach(guard::hearFromGateway);
           news.searches().forEach(search -> turns.hear(search, System.nanoTime()));
           return new byte[0];

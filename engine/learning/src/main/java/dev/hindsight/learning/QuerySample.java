@@ -14,7 +14,7 @@ final class QuerySample {
   static final int SIZE = 12;
   private static final int WINDOW_RUNS = 96;
 
-  /** How old the queries of a duel may be. It adds to {@link Lease#TERM_NANOS}. */
+  /** How old the queries of a duel may be. It adds to {@link PlanLease#TERM_NANOS}. */
   static final long LATEST_NANOS = 12_000_000_000L;
 
   /** The same for the long duel that follows a failed one. */

@@ -42,7 +42,7 @@ final class Replanner {
   /** The least that each plan that was cut off would need. */
   private final Map<Long, Double> abandoned = new HashMap<>();
 
-  private @Nullable Beliefs beliefs;
+  private @Nullable CardinalityModel model;
   private @Nullable Choices next;
   private PreparedPlan plan;
   private double budget;
@@ -118,10 +118,10 @@ final class Replanner {
 
   private Choices replan(RunStats run) {
     abandoned.put(plan.choices().id(), run.work().micros());
-    beliefs =
-        (beliefs == null ? selector.beliefs(knownClass) : beliefs)
-            .given(Beliefs.observed(plan, run));
-    Estimates estimates = beliefs.likeliest();
+    model =
+        (model == null ? selector.beliefs(knownClass) : model)
+            .given(CardinalityModel.observed(plan, run));
+    Estimates estimates = model.likeliest();
     Catalog catalog = query.catalog();
     Choices current = knownClass.cost(catalog, estimates, plan.choices());
     Choices best =

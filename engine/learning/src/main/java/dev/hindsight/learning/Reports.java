@@ -11,7 +11,7 @@ import dev.hindsight.operators.StepClock;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Choices;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.query.run.PreparedPlan;
 import java.math.BigDecimal;
@@ -136,7 +136,7 @@ final class Reports {
         "changes",
         Stream.concat(
                 decisions.all(shape.id).stream(),
-                planned(shape).flatMap(knownClass -> knownClass.study.ownChanges.stream()))
+                planned(shape).flatMap(knownClass -> knownClass.classState.ownChanges.stream()))
             .sorted(Comparator.comparingLong(Decision::timeMillis))
             .map(Reports::change)
             .toList());
@@ -172,11 +172,11 @@ final class Reports {
   private static Map<String, Object> shapeClass(
       KnownClass knownClass, boolean ownPin, long nowNanos) {
     Selection selection = knownClass.selected();
-    Study study = knownClass.study;
+    ClassState classState = knownClass.classState;
     return object(
         "class", KnownClass.describe(knownClass.key),
         "meaning", knownClass.meaning(),
-        "queries", study.queries,
+        "queries", classState.queries,
         "pinned", selection.pinned(),
         "ownPin", ownPin,
         "plan", selection.plan().id(),
@@ -185,12 +185,12 @@ final class Reports {
         "baselinePlan", selection.baseline().id(),
         "leaseSeconds",
             selection.isLearned()
-                ? TimeUnit.NANOSECONDS.toSeconds(study.lease.remainingNanos(nowNanos))
+                ? TimeUnit.NANOSECONDS.toSeconds(classState.lease.remainingNanos(nowNanos))
                 : 0,
         "predictedWorkMicros", forecast(selection.forecast()),
         "steps", steps(knownClass.shape.outline, selection.plan().choices(), null),
         "plans",
-            study.history.plans().entrySet().stream()
+            classState.history.plans().entrySet().stream()
                 .map(plan -> evidence(knownClass, plan.getKey(), plan.getValue()))
                 .toList());
   }
@@ -203,7 +203,8 @@ final class Reports {
         "meanWorkMicros", rounded(runs.meanWork()),
         "latencyMillis", millis(runs.logLatency()),
         "stores", storeNames(knownClass.selected().catalog(), runs.stores()),
-        "verdict", knownClass.study.verdicts.getOrDefault(Long.parseUnsignedLong(plan, 16), ""));
+        "verdict",
+            knownClass.classState.verdicts.getOrDefault(Long.parseUnsignedLong(plan, 16), ""));
   }
 
   private static Map<String, Object> change(Decision decision) {
@@ -243,7 +244,7 @@ final class Reports {
   }
 
   static List<Map<String, Object>> steps(
-      Outline outline, Choices choices, @Nullable RunStats actual) {
+      QueryBlocks outline, Choices choices, @Nullable RunStats actual) {
     List<Map<String, Object>> steps = new ArrayList<>();
     for (int block = 0; block < choices.blocks().size(); block++) {
       // A block that was answered from an index's counts, or never reached, had no rows to count.

@@ -26,7 +26,7 @@ final class RestartGuard {
     KnownClass knownClass = seen.knownClass();
     boolean isDue =
         knownClass.restarts.isLow()
-            || nowNanos - knownClass.study.restartsCheckedNanos > RECHECK_NANOS;
+            || nowNanos - knownClass.classState.restartsCheckedNanos > RECHECK_NANOS;
     if (!isDue
         || !knownClass.shape.isReplayable
         || !QuerySample.canKeep(seen.query())
@@ -34,7 +34,7 @@ final class RestartGuard {
         || !running.add(knownClass)) {
       return;
     }
-    knownClass.study.restartsCheckedNanos = nowNanos;
+    knownClass.classState.restartsCheckedNanos = nowNanos;
     Selection selection = seen.selection();
     var recent =
         new QuerySample.Recent(QuerySample.bare(seen.query(), selection), "", seen.micros());

@@ -52,7 +52,7 @@ final class RunTotals {
         plan,
         query.catalog().version(),
         runs(run, nanos),
-        Beliefs.observed(plan, run));
+        CardinalityModel.observed(plan, run));
   }
 
   static Runs runs(RunStats run, long nanos) {
@@ -100,7 +100,7 @@ final class RunTotals {
             micros,
             new Moments(count, logWork, logWorkSquares),
             new Moments(count, logLatency, logLatencySquares));
-    List<FanOut> steps = Beliefs.observed(plan, rowsIn, rowsOut, count);
+    List<FanOut> steps = CardinalityModel.observed(plan, rowsIn, rowsOut, count);
     Sample sample = sample(Sample.Kind.FOLDED, knownClass, plan, version, runs, steps);
     return new Observation(
         knownClass, selection, sample, query, queryMicros, detoured, covered, null, false);

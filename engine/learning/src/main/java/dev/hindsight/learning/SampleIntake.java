@@ -18,7 +18,7 @@ final class SampleIntake {
   private final LogClient log;
   private final Decisions decisions;
   private final Explorer explorer;
-  private final Guard guard;
+  private final RegressionGuard guard;
   private final RestartGuard restarts;
   private long finished;
   private long covered;
@@ -26,7 +26,11 @@ final class SampleIntake {
   private double workMicros;
 
   SampleIntake(
-      LogClient log, Decisions decisions, Explorer explorer, Guard guard, RestartGuard restarts) {
+      LogClient log,
+      Decisions decisions,
+      Explorer explorer,
+      RegressionGuard guard,
+      RestartGuard restarts) {
     this.restarts = restarts;
     this.decisions = decisions;
     this.log = log;
@@ -44,10 +48,11 @@ final class SampleIntake {
         .filter(Observation::abandoned)
         .forEach(seen -> seen.knownClass().abandon(seen.query()));
     for (KnownClass knownClass : runs.keySet()) {
-      Study study = knownClass.study;
+      ClassState classState = knownClass.classState;
       knownClass.rare =
-          study.queriesOfThisPlan < RARE_QUERIES || nowNanos - study.lastSeenNanos > RARE_GAP_NANOS;
-      study.lastSeenNanos = nowNanos;
+          classState.queriesOfThisPlan < RARE_QUERIES
+              || nowNanos - classState.lastSeenNanos > RARE_GAP_NANOS;
+      classState.lastSeenNanos = nowNanos;
       forecast(knownClass);
       guard.onTraffic(knownClass, nowNanos);
       noteOwnChange(knownClass);
@@ -72,13 +77,13 @@ final class SampleIntake {
 
   private void take(Observation seen, long recentRuns, long nowNanos) {
     KnownClass knownClass = seen.knownClass();
-    Study study = knownClass.study;
+    ClassState classState = knownClass.classState;
     Sample sample = seen.sample();
     Selection selection = seen.selection();
     log.append(sample);
-    boolean current = selection.era() == study.era;
+    boolean current = selection.era() == classState.era;
     if (current) {
-      study.history.add(sample);
+      classState.history.add(sample);
     }
     if (sample.kind() == Sample.Kind.FAILURE) {
       return;
@@ -86,20 +91,20 @@ final class SampleIntake {
     Runs runs = sample.runs();
     finished += runs.count();
     covered += seen.covered();
-    study.queries += runs.count();
-    study.queriesOfThisPlan += runs.count();
-    study.lease.count(runs.logWork());
+    classState.queries += runs.count();
+    classState.queriesOfThisPlan += runs.count();
+    classState.lease.count(runs.logWork());
     knownClass.shape.traffic.add(System.currentTimeMillis(), runs, selection.isLearned());
     boolean showsPlansWork = current && !seen.detoured();
     String plan = showsPlansWork ? selection.plan().id() : "";
     if (knownClass.shape.isReplayable) {
       Query bare = QuerySample.bare(seen.query(), selection);
-      study.panel.offer(
+      classState.panel.offer(
           new QuerySample.Recent(bare, plan, seen.micros()), runs.count(), recentRuns, nowNanos);
     }
     if (seen.rescue() != null) {
       replanned++;
-      study.suggestion = seen.rescue();
+      classState.suggestion = seen.rescue();
       restarts.onRestart(seen, nowNanos);
     }
     knownClass.restarts.earn(runs.count());
@@ -114,12 +119,12 @@ final class SampleIntake {
   }
 
   private static void noticeChangedData(KnownClass knownClass, long nowNanos) {
-    Study study = knownClass.study;
+    ClassState classState = knownClass.classState;
     int era = knownClass.selected().era();
-    if (era != study.era) {
-      study.era = era;
-      study.restart();
-      study.lease.shorten(nowNanos);
+    if (era != classState.era) {
+      classState.era = era;
+      classState.restart();
+      classState.lease.shorten(nowNanos);
       knownClass.forgetHeavy();
     }
   }
@@ -127,15 +132,15 @@ final class SampleIntake {
   /** Changes that the model or a lapsed lease made here, with no decision, are on record too. */
   private void noteOwnChange(KnownClass knownClass) {
     Selection selection = knownClass.selected();
-    Study study = knownClass.study;
+    ClassState classState = knownClass.classState;
     String plan = selection.isLearned() ? selection.plan().id() : "";
-    if (plan.equals(study.notedPlan)) {
+    if (plan.equals(classState.notedPlan)) {
       return;
     }
-    study.notedPlan = plan;
+    classState.notedPlan = plan;
     Decision decision = decisions.current(knownClass.shape.id, knownClass.key);
     if (!selection.pinned() && !plan.equals(decision == null ? "" : decision.plan())) {
-      study.note(
+      classState.note(
           new Decision(
               knownClass.shape.id,
               knownClass.key,
@@ -150,7 +155,7 @@ final class SampleIntake {
 
   private static void forecast(KnownClass knownClass) {
     Selection selection = knownClass.selected();
-    Runs runs = knownClass.study.history.runsOf(selection.plan().id());
+    Runs runs = knownClass.classState.history.runsOf(selection.plan().id());
     Forecast old = selection.forecast();
     Forecast next = Forecast.of(runs);
     // Each new selection starts a new fold, so a forecast that has settled is left alone.
@@ -159,7 +164,7 @@ final class SampleIntake {
         && (next.runs() > old.runs() * 1.5
             || hasMoved(old.high(), next.high())
             || hasMoved(old.mean(), next.mean()))) {
-      knownClass.fanOuts = Map.copyOf(knownClass.study.history.steps());
+      knownClass.fanOuts = Map.copyOf(knownClass.classState.history.steps());
       knownClass.selection.compareAndSet(selection, selection.expecting(next));
     }
   }

@@ -22,13 +22,13 @@ final class SearchOrder {
 
   private record Heard(SearchProgress search, long nanos) {}
 
-  private final PeerNews peers;
+  private final PeerBroadcast peers;
 
   /** The latest news of each class, which this gateway may not have met yet. */
   private final Cache<Key, Heard> untaken =
       Caffeine.newBuilder().maximumSize(MAX_CLASSES).executor(Runnable::run).build();
 
-  SearchOrder(PeerNews peers) {
+  SearchOrder(PeerBroadcast peers) {
     this.peers = peers;
   }
 
@@ -45,8 +45,8 @@ final class SearchOrder {
   void catchUp(KnownClass knownClass) {
     Heard heard = untaken.asMap().remove(new Key(knownClass.shape.id, knownClass.key));
     if (heard != null) {
-      knownClass.study.follow(heard.search);
-      knownClass.study.silentSinceNanos =
+      knownClass.classState.follow(heard.search);
+      knownClass.classState.silentSinceNanos =
           heard.nanos + (heard.search.onTrial() ? USUAL_TRIAL_NANOS : 0);
     }
   }
@@ -55,6 +55,7 @@ final class SearchOrder {
   boolean isMine(KnownClass knownClass, long nowNanos) {
     int place = peers.place(knownClass.shape.id.hashCode());
     double doublings = Math.log1p(place) / Math.log(2);
-    return nowNanos - knownClass.study.silentSinceNanos >= (long) (doublings * NANOS_PER_DOUBLING);
+    return nowNanos - knownClass.classState.silentSinceNanos
+        >= (long) (doublings * NANOS_PER_DOUBLING);
   }
 }

@@ -16,14 +16,14 @@ record SearchProgress(
     String shape, long key, boolean onTrial, int misses, double micros, List<Long> rejected) {
 
   static SearchProgress of(KnownClass knownClass) {
-    Study study = knownClass.study;
+    ClassState classState = knownClass.classState;
     return new SearchProgress(
         knownClass.shape.id,
         knownClass.key,
-        study.onTrial,
-        study.misses,
-        study.lastSearchMicros,
-        study.onTrial ? List.of() : List.copyOf(study.verdicts.keySet()));
+        classState.onTrial,
+        classState.misses,
+        classState.lastSearchMicros,
+        classState.onTrial ? List.of() : List.copyOf(classState.verdicts.keySet()));
   }
 
   void write(Encoder out) {

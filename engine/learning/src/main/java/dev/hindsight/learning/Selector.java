@@ -134,8 +134,8 @@ final class Selector {
     return prepare(knownClass, choices, () -> Estimates.CATALOG);
   }
 
-  Beliefs beliefs(KnownClass knownClass) {
-    return new Beliefs(knownClass.fanOuts, shared.get());
+  CardinalityModel beliefs(KnownClass knownClass) {
+    return new CardinalityModel(knownClass.fanOuts, shared.get());
   }
 
   /** What the decisions that hold now make of a selection. */
@@ -227,18 +227,18 @@ final class Selector {
       return selection; // The model's favourite may be the plan that was revoked.
     }
     Catalog catalog = selection.catalog();
-    Beliefs beliefs = beliefs(knownClass);
+    CardinalityModel model = beliefs(knownClass);
     double current =
-        knownClass.cost(catalog, beliefs.likeliest(), selection.plan().choices()).costMicros();
+        knownClass.cost(catalog, model.likeliest(), selection.plan().choices()).costMicros();
     Selection unchanged = selection.expecting(Forecast.guess(current));
     if (current < Forecast.LEAST_BUDGET_MICROS / 2) {
       return unchanged;
     }
-    Choices best = knownClass.choose(catalog, beliefs.cautious());
+    Choices best = knownClass.choose(catalog, model.cautious());
     if (best.costMicros() * UNTRIED_MARGIN > current) {
       return unchanged;
     }
-    Choices likely = knownClass.cost(catalog, beliefs.likeliest(), best);
+    Choices likely = knownClass.cost(catalog, model.likeliest(), best);
     String reason =
         String.format(Locale.ROOT, "%s %.2g of the work", basis, likely.costMicros() / current);
     return selection.running(

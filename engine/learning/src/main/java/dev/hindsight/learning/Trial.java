@@ -98,10 +98,12 @@ final class Trial {
    * incumbent runs only where a user's query has not already shown what it needs. A run whose work
    * a stall added to ends the contest with the pairs that it has.
    */
-  Contest challenge(PreparedPlan challenger, Selection selection, List<QuerySample.Recent> panel) {
+  PairedComparison challenge(
+      PreparedPlan challenger, Selection selection, List<QuerySample.Recent> panel) {
     PreparedPlan incumbent = selection.plan();
-    Contest contest =
-        new Contest(panel.stream().mapToDouble(QuerySample.Recent::micros).average().orElse(0));
+    PairedComparison comparison =
+        new PairedComparison(
+            panel.stream().mapToDouble(QuerySample.Recent::micros).average().orElse(0));
     for (QuerySample.Recent recent : panel) {
       double needed = recent.micros();
       if (!recent.plan().equals(incumbent.id())) {
@@ -111,20 +113,20 @@ final class Trial {
         }
         needed = theirs.micros();
       }
-      Run run = run(challenger, recent, contest.cutOff(needed));
+      Run run = run(challenger, recent, comparison.cutOff(needed));
       if (run.stats().detoured() || (!run.stats().finished() && isSpent())) {
         break; // It has not lost.
       }
-      contest.add(
+      comparison.add(
           run.stats().finished()
               ? run.micros()
-              : 2 * Math.max(run.micros(), contest.cutOff(needed)),
+              : 2 * Math.max(run.micros(), comparison.cutOff(needed)),
           needed);
-      if (!run.stats().finished() || contest.isWon() || contest.isHopeless()) {
+      if (!run.stats().finished() || comparison.isWon() || comparison.isHopeless()) {
         break;
       }
     }
-    return contest;
+    return comparison;
   }
 
   /** Times what users get against the baselines, on these queries in turn. */

@@ -107,19 +107,19 @@ final class TrialRunner {
   }
 
   private double absorb(KnownClass knownClass, Trial trial) {
-    Study study = knownClass.study;
+    ClassState classState = knownClass.classState;
     for (Sample sample : trial.samples()) {
       knownClass
           .shape
           .knownClasses
           .getOrDefault(sample.shapeClass(), knownClass)
-          .study
+          .classState
           .history
           .add(sample);
       log.append(sample);
     }
-    study.measured = trial.measured();
-    knownClass.fanOuts = Map.copyOf(study.history.steps());
+    classState.measured = trial.measured();
+    knownClass.fanOuts = Map.copyOf(classState.history.steps());
     runs += trial.samples().size();
     spentMicros += trial.spentMicros();
     return trial.spentMicros();

@@ -57,7 +57,7 @@ class DecidingTest {
   private TrialRunner laboratory;
   private LogClient log;
   private Selector selector;
-  private Guard guard;
+  private RegressionGuard guard;
   private Explorer explorer;
   private Query query;
   private KnownClass knownClass;
@@ -84,13 +84,15 @@ class DecidingTest {
             log);
     guardAmong(20);
     explorer =
-        new Explorer(laboratory, selector, guard, new SearchOrder(new PeerNews(stores, List.of())));
+        new Explorer(
+            laboratory, selector, guard, new SearchOrder(new PeerBroadcast(stores, List.of())));
   }
 
   private void guardAmong(int gateways) {
-    PeerNews peers =
-        new PeerNews(stores, IntStream.range(1, gateways).mapToObj(it -> "g" + it).toList());
-    guard = new Guard(peers, shapes::get, decisions, selector, laboratory, log, () -> now);
+    PeerBroadcast peers =
+        new PeerBroadcast(stores, IntStream.range(1, gateways).mapToObj(it -> "g" + it).toList());
+    guard =
+        new RegressionGuard(peers, shapes::get, decisions, selector, laboratory, log, () -> now);
   }
 
   @AfterEach
@@ -114,10 +116,10 @@ class DecidingTest {
   void aBadPlanWhoseDuelsAllMeetAPauseStillLosesItsLease() throws InterruptedException {
     pauseAMirroredStore();
     select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
-    knownClass.study.lease.renew(now - (Lease.TERM_NANOS - Lease.GRACE_NANOS));
+    knownClass.classState.lease.renew(now - (PlanLease.TERM_NANOS - PlanLease.GRACE_NANOS));
     duel();
 
-    guard.onTraffic(knownClass, now + Lease.GRACE_NANOS);
+    guard.onTraffic(knownClass, now + PlanLease.GRACE_NANOS);
 
     assertEquals(1, count("leases_lapsed"));
     assertSame(cheap, knownClass.selected().plan());
@@ -163,13 +165,13 @@ class DecidingTest {
   void aWinnerThatMustBeTimedWaitsForThePauseToEnd() throws InterruptedException {
     pauseAMirroredStore();
     select(baseline(dear), 10_000);
-    knownClass.study.revoked = true;
+    knownClass.classState.revoked = true;
 
     search();
 
     assertTrue(laboratory.runs() > 0);
     assertEquals(0, count("plans_adopted"));
-    assertFalse(knownClass.study.verdicts.containsKey(cheap.choices().id()));
+    assertFalse(knownClass.classState.verdicts.containsKey(cheap.choices().id()));
   }
 
   @Test
@@ -216,7 +218,7 @@ class DecidingTest {
     select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
     duel();
 
-    now += Lease.GRACE_NANOS;
+    now += PlanLease.GRACE_NANOS;
     guard.advance();
     finishTrials();
 
@@ -228,7 +230,7 @@ class DecidingTest {
     prepare();
     knownClass.selection.set(baseline(cheap).running(dear, Forecast.guess(100), ""));
 
-    for (int query = 0; query < 3; query++, now += Lease.GRACE_NANOS) {
+    for (int query = 0; query < 3; query++, now += PlanLease.GRACE_NANOS) {
       guard.onTraffic(knownClass, now);
     }
 
@@ -240,7 +242,7 @@ class DecidingTest {
     prepare();
     decisions.add(decisions.next(knownClass.shape.id, knownClass.key, cheap, 200, "it won"));
     select(baseline(dear).running(cheap, Forecast.guess(200), ""), 200);
-    knownClass.study.queries = 1;
+    knownClass.classState.queries = 1;
 
     duel();
 
@@ -283,24 +285,25 @@ class DecidingTest {
   void anotherGatewaysTrialRenewsNoPlanThatHasGrownDearerHere() {
     Decision renewal = leasedWithWork(100);
 
-    knownClass.study.lease.count(Moments.of(Math.log(300), 2));
+    knownClass.classState.lease.count(Moments.of(Math.log(300), 2));
     guard.hearFromGateway(renewal);
 
-    assertEquals(Lease.TERM_NANOS - 10 * SECOND, knownClass.study.lease.remainingNanos(now));
+    assertEquals(
+        PlanLease.TERM_NANOS - 10 * SECOND, knownClass.classState.lease.remainingNanos(now));
   }
 
   @Test
   void anotherGatewaysTrialsStandForOnlySoManyQueriesHere() {
     Decision renewal = leasedWithWork(100);
-    knownClass.study.lease.count(Moments.of(Math.log(100), 30));
+    knownClass.classState.lease.count(Moments.of(Math.log(100), 30));
     guard.hearFromGateway(renewal);
-    assertEquals(Lease.TERM_NANOS, knownClass.study.lease.remainingNanos(now));
+    assertEquals(PlanLease.TERM_NANOS, knownClass.classState.lease.remainingNanos(now));
 
     now += SECOND;
-    knownClass.study.lease.count(Moments.of(Math.log(100), 30));
+    knownClass.classState.lease.count(Moments.of(Math.log(100), 30));
     guard.hearFromGateway(renewal);
 
-    assertEquals(Lease.TERM_NANOS - SECOND, knownClass.study.lease.remainingNanos(now));
+    assertEquals(PlanLease.TERM_NANOS - SECOND, knownClass.classState.lease.remainingNanos(now));
   }
 
   @Test
@@ -319,11 +322,11 @@ class DecidingTest {
   private boolean checksARareClassInAMinute() {
     Decision renewal = leasedWithWork(100);
     for (; now < 50 * SECOND; now += 10 * SECOND) {
-      knownClass.study.lease.count(Moments.of(Math.log(100), 1));
+      knownClass.classState.lease.count(Moments.of(Math.log(100), 1));
       guard.hearFromGateway(renewal);
       guard.onTraffic(knownClass, now);
     }
-    return knownClass.study.lease.isDue();
+    return knownClass.classState.lease.isDue();
   }
 
   @Test
@@ -331,11 +334,11 @@ class DecidingTest {
     prepare();
     select(baseline(cheap).running(dear, Forecast.guess(100), ""), 100);
     now += 60 * SECOND;
-    knownClass.study.panel.offer(new QuerySample.Recent(query, dear.id(), 100), 1, 1, now);
+    knownClass.classState.panel.offer(new QuerySample.Recent(query, dear.id(), 100), 1, 1, now);
 
     guard.hearFromGateway(decisions.next(knownClass.shape.id, knownClass.key, null, 0, "revoked"));
 
-    assertEquals(1, knownClass.study.panel.size());
+    assertEquals(1, knownClass.classState.panel.size());
   }
 
   @Test
@@ -382,7 +385,7 @@ class DecidingTest {
   /** Has a trial that was put off fall due, with the lease no older. */
   private void retry() throws InterruptedException {
     assertFalse(Thread.interrupted());
-    knownClass.study.lease.postpone(now - SECOND);
+    knownClass.classState.lease.postpone(now - SECOND);
     guard.advance();
     finishTrials();
   }
@@ -394,7 +397,7 @@ class DecidingTest {
         decisions.next(knownClass.shape.id, knownClass.key, cheap, micros, "it won");
     select(baseline(dear), micros);
     guard.decide(decision);
-    knownClass.study.lease.count(Moments.of(Math.log(micros), 5));
+    knownClass.classState.lease.count(Moments.of(Math.log(micros), 5));
     guard.decide(decision);
     now += 10 * SECOND;
     return decision;
@@ -425,8 +428,8 @@ class DecidingTest {
   /** As if a panel's worth of queries had run on it, each with this much work. */
   private void select(Selection selection, double micros) {
     knownClass.selection.set(selection);
-    for (; knownClass.study.queries < QuerySample.SIZE; knownClass.study.queries++) {
-      knownClass.study.panel.offer(
+    for (; knownClass.classState.queries < QuerySample.SIZE; knownClass.classState.queries++) {
+      knownClass.classState.panel.offer(
           new QuerySample.Recent(query, selection.plan().id(), micros), 1, 1, 0);
     }
   }
@@ -438,14 +441,14 @@ class DecidingTest {
   }
 
   private void search() throws InterruptedException {
-    knownClass.study.suggestion = cheap.choices();
+    knownClass.classState.suggestion = cheap.choices();
     explorer.onTraffic(knownClass, 1, System.nanoTime());
     explorer.advance();
     finishTrials();
   }
 
   private void finishTrials() throws InterruptedException {
-    while (knownClass.study.onTrial && count("plans_adopted") < 10) {
+    while (knownClass.classState.onTrial && count("plans_adopted") < 10) {
       tasks.take().run();
     }
   }

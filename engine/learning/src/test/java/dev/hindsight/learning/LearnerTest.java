@@ -26,7 +26,7 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.plan.Step;
 import dev.hindsight.query.plan.Work;
@@ -223,7 +223,7 @@ class LearnerTest {
   void aMisleadingDecisionIsDroppedWithNoPlanner() {
     String sound = misjudged.equals("left") ? "right" : "left";
     Query query = query(text(sound, 0), false);
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks outline = QueryBlocks.of(query.shape());
     long shapeClass = ShapeClass.of(outline, query.parameters(), query.catalog());
     Choices upsideDown =
         Optimizer.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
@@ -244,7 +244,7 @@ class LearnerTest {
   void aQueryThatTrialsCannotReplayRunsTheBaseline() {
     String filtered = text(misjudged, 0).replace(" }", " FILTER(STR(?j) != '%s') }");
     Query query = query(filtered.formatted("short"), false);
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks outline = QueryBlocks.of(query.shape());
     long shapeClass = ShapeClass.of(outline, query.parameters(), query.catalog());
     Choices other =
         Optimizer.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
@@ -283,7 +283,7 @@ class LearnerTest {
     Query query =
         query(text(misjudged, 0), false)
             .on(stores.copy(predicate -> covered.equals(predicate) ? -1L : 0));
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks outline = QueryBlocks.of(query.shape());
     long shapeClass = ShapeClass.of(outline, query.parameters(), query.catalog());
     Choices other =
         Optimizer.choose(outline, query.catalog(), shapeClass, (_, fanOut) -> 1 / fanOut);
@@ -301,8 +301,9 @@ class LearnerTest {
   @Test
   void aStoredPlanThatDoesNotFitItsShapeIsNotRun() {
     Query query = query(text(misjudged, 0), false);
-    long shapeClass = ShapeClass.of(Outline.of(query.shape()), query.parameters(), query.catalog());
-    Outline other = Outline.of(query("SELECT * { ?s ?p ?o }", false).shape());
+    long shapeClass =
+        ShapeClass.of(QueryBlocks.of(query.shape()), query.parameters(), query.catalog());
+    QueryBlocks other = QueryBlocks.of(query("SELECT * { ?s ?p ?o }", false).shape());
     PreparedPlan unfit =
         new PreparedPlan(other, Optimizer.choose(other, query.catalog(), 0, Estimates.CATALOG));
 
@@ -477,7 +478,7 @@ class LearnerTest {
     Map<Long, FanOut> seen = new HashMap<>();
     for (int at = 1; at < moves.size(); at++) {
       Step step = moves.get(at).step();
-      long key = Beliefs.key(step);
+      long key = CardinalityModel.key(step);
       seen.put(key, new FanOut(key, step.signature(), 100, at == 1 ? 1e5 : 1e-3, 1));
     }
     knownClass.fanOuts = seen;
@@ -492,7 +493,7 @@ class LearnerTest {
   }
 
   private void tell(Decision decision) {
-    byte[] news = new PeerNews.News(List.of(decision), List.of()).toMessage(false);
+    byte[] news = new PeerBroadcast.News(List.of(decision), List.of()).toMessage(false);
     Fiber.await(networks.start("g1").call("g0", Service.GUARD, news, 60_000));
   }
 

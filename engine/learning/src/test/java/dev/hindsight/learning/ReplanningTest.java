@@ -93,7 +93,7 @@ class ReplanningTest {
     RunStats run = inFiber(() -> engine.run(query, lookUp, 1e12, ResultSink.DISCARD));
 
     Estimates learned =
-        selector.beliefs(knownClass).given(Beliefs.observed(lookUp, run)).likeliest();
+        selector.beliefs(knownClass).given(CardinalityModel.observed(lookUp, run)).likeliest();
 
     Choices costed = knownClass.cost(stores.catalog(), learned, lookUp.choices());
     costed.blocks().stream()
@@ -160,7 +160,7 @@ class ReplanningTest {
     var outcome = laboratory.run(knownClass, it -> it.duel(PlanComparison.forRenewal(), bouts));
     tasks.take().run();
 
-    assertTrue(knownClass.study.history.runsOf(scan.id()).count() > 0);
+    assertTrue(knownClass.classState.history.runsOf(scan.id()).count() > 0);
     assertEquals(PlanComparison.Verdict.FAILS, outcome.join().result().verdict());
   }
 
@@ -175,7 +175,7 @@ class ReplanningTest {
     Map<Long, FanOut> lies = new HashMap<>();
     for (PreparedPlan plan : List.of(scan, lookUp)) {
       for (Choices.Move move : plan.choices().blocks().getFirst()) {
-        long key = Beliefs.key(move.step());
+        long key = CardinalityModel.key(move.step());
         lies.put(key, new FanOut(key, move.step().signature(), 100, plan == scan ? 1e-6 : 1e4, 1));
       }
     }

@@ -79,10 +79,11 @@ class TrialTest {
     Trial trial = trial(BUDGET_MICROS);
     List<QuerySample.Recent> panel = Collections.nCopies(QuerySample.SIZE, recent(1e9));
 
-    Contest contest = inFiber(() -> trial.challenge(selection.plan(), selection, panel)).join();
+    PairedComparison comparison =
+        inFiber(() -> trial.challenge(selection.plan(), selection, panel)).join();
 
-    assertEquals(0, contest.pairs());
-    assertFalse(contest.isWon());
+    assertEquals(0, comparison.pairs());
+    assertFalse(comparison.isWon());
     assertTrue(trial.spentMicros() < 2 * BUDGET_MICROS);
   }
 
@@ -100,7 +101,7 @@ class TrialTest {
 
   @Test
   void aQueryThatItsUserGaveUpLeavesThePanelAndEndsItsTrial() {
-    knownClass.study.panel.offer(recent(1), 1, 1, 0);
+    knownClass.classState.panel.offer(recent(1), 1, 1, 0);
     Trial trial = trial(Double.POSITIVE_INFINITY);
     CompletableFuture<Trial.Run> run =
         inFiber(() -> trial.run(selection.plan(), recent(1), Double.POSITIVE_INFINITY));
@@ -110,7 +111,7 @@ class TrialTest {
 
     knownClass.abandon(query);
 
-    assertTrue(knownClass.study.panel.isEmpty());
+    assertTrue(knownClass.classState.panel.isEmpty());
     assertEquals(
         ErrorCode.CANCELLED,
         HindsightException.of(assertThrows(CompletionException.class, run::join)).code());

@@ -101,7 +101,7 @@ final class BestFirst {
    * Gives a sink at least the rows that are needed. If it says false, those that it gave are void.
    */
   boolean gather(ShardRun run, Batch input, Sink sink) {
-    if (!Gathering.isShareable(run, input) || !pattern.isApartFrom(input)) {
+    if (!ParallelAggregation.isShareable(run, input) || !pattern.isApartFrom(input)) {
       return false;
     }
     long fewest = startRows;
@@ -269,7 +269,7 @@ final class BestFirst {
     private long[] ranked(int[] objects) {
       run.passed(objects.length);
       long sign = descending ? -1 : 1;
-      return Fiber.inOneGo(
+      return Fiber.offload(
           8L * objects.length,
           () -> {
             int[] ranks = TermOrder.looseRanks(run.terms(), objects, run::checkRoomFor);

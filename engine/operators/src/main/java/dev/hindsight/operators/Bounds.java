@@ -3,12 +3,12 @@ package dev.hindsight.operators;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Expression;
-import dev.hindsight.algebra.Limit;
+import dev.hindsight.algebra.VariableLimit;
 import dev.hindsight.functions.Evaluator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The {@link Limit}s that some filters put on one variable. */
+/** The {@link VariableLimit}s that some filters put on one variable. */
 final class Bounds {
   /** Some neighbours in an {@link ObjectIndex.Order}. */
   record Span(int from, int to) {}
@@ -25,7 +25,10 @@ final class Bounds {
         plans
             .filter(plan -> covers(slot, plan))
             .flatMap(plan -> conjuncts(((Plan.Filter) plan).condition()))
-            .map(test -> new Bound(Evaluator.compile(test), requireNonNull(Limit.of(test)).lower()))
+            .map(
+                test ->
+                    new Bound(
+                        Evaluator.compile(test), requireNonNull(VariableLimit.of(test)).lower()))
             .toList();
   }
 
@@ -34,7 +37,7 @@ final class Bounds {
     return plan instanceof Plan.Filter(var condition)
         && condition.isDeterministic()
         && conjuncts(condition)
-            .map(Limit::of)
+            .map(VariableLimit::of)
             .allMatch(limit -> limit != null && limit.slot() == slot);
   }
 

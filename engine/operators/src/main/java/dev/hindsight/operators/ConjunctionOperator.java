@@ -19,14 +19,15 @@ final class ConjunctionOperator implements Operator {
 
   private final Plan.Conjunction plan;
   private final ConjunctionMembers members;
-  private final Leg planned;
+  private final JoinStep planned;
   private final LookaheadThreshold patience;
 
   ConjunctionOperator(Plan.Conjunction plan) {
     this.plan = plan;
     members = new ConjunctionMembers(plan);
     planned =
-        Leg.of(members, IntStream.range(0, members.count).toArray(), new double[members.count]);
+        JoinStep.of(
+            members, IntStream.range(0, members.count).toArray(), new double[members.count]);
     patience = new LookaheadThreshold(members.count, plan.blindRows());
   }
 
@@ -43,7 +44,7 @@ final class ConjunctionOperator implements Operator {
     private final long readsBefore;
     private final @Nullable Split split;
     private @Nullable Lookahead lookahead;
-    private @Nullable Leg restart;
+    private @Nullable JoinStep restart;
     private int restartsLeft = MAX_RESTARTS;
     private int firstMember;
 
@@ -61,7 +62,7 @@ final class ConjunctionOperator implements Operator {
     }
 
     boolean complete() {
-      Leg settled = split == null ? null : split.order();
+      JoinStep settled = split == null ? null : split.order();
       if (settled != null) {
         restartsLeft = 0;
         firstMember = settled.member();
@@ -70,7 +71,7 @@ final class ConjunctionOperator implements Operator {
         return wanted;
       }
       boolean wanted = true;
-      for (Leg first = planned; first != null; first = restart) {
+      for (JoinStep first = planned; first != null; first = restart) {
         restart = null;
         firstMember = first.member();
         wanted = follow(first, input);
@@ -87,22 +88,22 @@ final class ConjunctionOperator implements Operator {
     }
 
     /** Returns false if the sink wants no more, or the join is to start again. */
-    private boolean follow(@Nullable Leg leg, Batch rows) {
-      if (leg == null) {
+    private boolean follow(@Nullable JoinStep step, Batch rows) {
+      if (step == null) {
         restartsLeft = 0;
         return sink.accept(rows);
       }
-      return new Visit(leg, rows, 0, false).timed();
+      return new Visit(step, rows, 0, false).timed();
     }
 
     /** One batch at one member. */
     private final class Visit implements Sink, MatchOperator.Watch {
       private final Batch rows;
-      private Leg leg;
+      private JoinStep step;
       private long allowance;
 
       /** The way for the rows that this member has left undone. */
-      private @Nullable Leg detour;
+      private @Nullable JoinStep detour;
 
       /** Rows that came for a shorter list stay, or a detour could hand them back for ever. */
       private final boolean diverted;
@@ -113,26 +114,26 @@ final class ConjunctionOperator implements Operator {
       private long counted;
       private long given;
 
-      Visit(Leg leg, Batch rows, long leastAllowance, boolean diverted) {
+      Visit(JoinStep step, Batch rows, long leastAllowance, boolean diverted) {
         this.diverted = diverted;
-        this.leg = leg;
+        this.step = step;
         this.rows = rows;
-        allowance = Math.max(leastAllowance, allowed(leg, rows.size()));
+        allowance = Math.max(leastAllowance, allowed(step, rows.size()));
       }
 
       boolean timed() {
-        int outer = run.enter(leg.counter());
+        int outer = run.enter(step.counter());
         boolean wanted = complete();
         if (restart != null) {
           // Its rows were cut short and thrown away, so they tell neither history nor a reader.
-          run.count(leg.counter(), -counted, -given);
+          run.count(step.counter(), -counted, -given);
         }
         run.leave(outer);
         return wanted;
       }
 
       private boolean complete() {
-        Split driven = leg.placed() == 0 ? split : null;
+        Split driven = step.placed() == 0 ? split : null;
         if (driven != null) {
           driven.begin();
         }
@@ -140,24 +141,24 @@ final class ConjunctionOperator implements Operator {
         if (side != null) {
           return side.join(rows, joined -> restart == null && follow(side.last().next(), joined));
         }
-        counted = run.countInput(leg.counter(), rows);
+        counted = run.countInput(step.counter(), rows);
 
-        Operator operator = members.operators[leg.member()];
+        Operator operator = members.operators[step.member()];
         if (!(operator instanceof MatchOperator pattern)) {
-          return operator.run(run, rows, output -> accept(output.without(leg.dead())));
+          return operator.run(run, rows, output -> accept(output.without(step.dead())));
         }
         int done =
             pattern.join(
                 run,
                 rows,
-                leg.needsOneMatch(),
-                leg.dead(),
+                step.needsOneMatch(),
+                step.dead(),
                 allowance,
                 diverted ? null : this,
                 driven,
                 this);
         if (driven != null) {
-          driven.follow(leg);
+          driven.follow(step);
         }
         if (done == MatchOperator.STOPPED
             || restart != null
@@ -170,24 +171,24 @@ final class ConjunctionOperator implements Operator {
         }
         run.took(Shortcut.REORDERED_JOIN);
         int left = rows.size() - done;
-        run.count(leg.counter(), -left, 0);
+        run.count(step.counter(), -left, 0);
         counted -= left;
         Batch rest = rows.range(done, rows.size());
         // The allowance grows with each detour, so two orders cannot hand rows back for ever.
         return new Visit(detour, rest, 2 * allowance + 1, false).timed();
       }
 
-      private @Nullable SideJoin sideAt(Leg first) {
+      private @Nullable SideJoin sideAt(JoinStep first) {
         return diverted || (dearSides >>> first.member() & 1) != 0
             ? null
             : SideJoin.of(run, members, first, rows);
       }
 
       private @Nullable SideJoin builtSide() {
-        if (latestSide != null && latestSide.fits(leg, rows)) {
+        if (latestSide != null && latestSide.fits(step, rows)) {
           return latestSide;
         }
-        SideJoin side = sideAt(leg);
+        SideJoin side = sideAt(step);
         if (side == null) {
           return null;
         }
@@ -197,33 +198,33 @@ final class ConjunctionOperator implements Operator {
           return side;
         }
         side.release();
-        if (worthwhile <= allowance || leg.fanOut() > 0) {
-          dearSides |= 1L << leg.member();
+        if (worthwhile <= allowance || step.fanOut() > 0) {
+          dearSides |= 1L << step.member();
           // The order may have been chosen for the side's sake.
-          allowance = Math.min(allowance, patience.rows(leg.member()));
+          allowance = Math.min(allowance, patience.rows(step.member()));
         }
         return null;
       }
 
       @Override
       public boolean accept(Batch output) {
-        run.count(leg.counter(), 0, output.size());
+        run.count(step.counter(), 0, output.size());
         given += output.size();
         run.passed(output.size());
         long bytes = run.reserveNewColumns(rows, output);
-        boolean wanted = restart == null && follow(leg.next(), output);
+        boolean wanted = restart == null && follow(step.next(), output);
         run.release(bytes);
         return wanted;
       }
 
       @Override
       public boolean mayTake() {
-        return leg.rivals() != 0;
+        return step.rivals() != 0;
       }
 
       @Override
       public boolean takes(int row, long ofRow) {
-        shorter = shorter == null ? new ShorterLists(run, members, leg, rows) : shorter;
+        shorter = shorter == null ? new ShorterLists(run, members, step, rows) : shorter;
         boolean taken = shorter.takes(row, ofRow);
         counted -= taken ? 1 : 0;
         return taken;
@@ -231,8 +232,8 @@ final class ConjunctionOperator implements Operator {
 
       @Override
       public long exceeded(int row, long ofRow, long inAll) {
-        boolean mayRestart = restartsLeft > 0 && leg.placed() != 0;
-        if (leg.next() == null && !mayRestart) {
+        boolean mayRestart = restartsLeft > 0 && step.placed() != 0;
+        if (step.next() == null && !mayRestart) {
           return Long.MAX_VALUE;
         }
         if (lookahead == null) {
@@ -241,26 +242,26 @@ final class ConjunctionOperator implements Operator {
         Lookahead.Advice advice =
             lookahead.advise(
                 new Lookahead.Halt(
-                    leg, rows, row, ofRow, inAll, firstMember, mayRestart, ~dearSides));
-        patience.looked(leg.member(), inAll, advice.saving());
-        Leg best = advice.leg();
-        if (best.placed() != leg.placed()) {
+                    step, rows, row, ofRow, inAll, firstMember, mayRestart, ~dearSides));
+        patience.looked(step.member(), inAll, advice.saving());
+        JoinStep best = advice.step();
+        if (best.placed() != step.placed()) {
           restart = best;
           restartsLeft--;
           return -1;
         }
-        if (best.member() != leg.member() || sideAt(best) != null) {
+        if (best.member() != step.member() || sideAt(best) != null) {
           detour = best;
           return -1;
         }
-        leg = best;
+        step = best;
         allowance = Math.max(SURPRISE * inAll, inAll - ofRow + allowed(best, rows.size() - row));
         return allowance;
       }
     }
   }
 
-  private long allowed(Leg leg, int rows) {
-    return patience.rows(leg.member()) + (long) Math.min(SURPRISE * leg.fanOut() * rows, 0x1p50);
+  private long allowed(JoinStep step, int rows) {
+    return patience.rows(step.member()) + (long) Math.min(SURPRISE * step.fanOut() * rows, 0x1p50);
   }
 }

@@ -19,7 +19,7 @@ final class GroupOperator implements Operator {
   private final List<Aggregate> aggregates;
   private final List<Supplier<Accumulator>> factories;
   private final boolean spills;
-  private final Gathering gathering;
+  private final ParallelAggregation aggregation;
 
   GroupOperator(Plan.Group group, boolean maySpill) {
     keys = group.keys();
@@ -35,8 +35,9 @@ final class GroupOperator implements Operator {
             : Operators.compileFor(
                 group.input(), IntStream.concat(Arrays.stream(keys), arguments).toArray());
     factories = aggregates.stream().map(Accumulator::compile).toList();
-    gathering =
-        new Gathering(group.input(), source, aggregates.stream().allMatch(Accumulator::merges));
+    aggregation =
+        new ParallelAggregation(
+            group.input(), source, aggregates.stream().allMatch(Accumulator::merges));
 
     // One group of plain aggregates holds no ids.
     spills = maySpill && (keys.length > 0 || aggregates.stream().anyMatch(Aggregate::distinct));
@@ -80,9 +81,9 @@ final class GroupOperator implements Operator {
     try (Groups groups = new Groups(run, width)) {
       if (spills) {
         run.holding(
-            groups, () -> gathering.run(run, input, groups, helper -> new Groups(helper, width)));
+            groups, () -> aggregation.run(run, input, groups, helper -> new Groups(helper, width)));
       } else {
-        gathering.run(run, input, groups, helper -> new Groups(helper, width));
+        aggregation.run(run, input, groups, helper -> new Groups(helper, width));
       }
       return groups.pushTo(sink, top);
     }
@@ -93,7 +94,7 @@ final class GroupOperator implements Operator {
     source.prefetch(run, input);
   }
 
-  private final class Groups implements Gathering.Gatherer<Groups>, IdHolder {
+  private final class Groups implements ParallelAggregation.Gatherer<Groups>, IdHolder {
     private final Run run;
     private final int width;
     private final Accumulator[] accumulators = new Accumulator[factories.size()];

@@ -29,7 +29,7 @@ final class HelperRun extends ShardRun implements AutoCloseable {
   @Override
   protected void breathe() {
     deadline().check();
-    Fiber.breathe();
+    Fiber.maybeYield();
   }
 
   @Override

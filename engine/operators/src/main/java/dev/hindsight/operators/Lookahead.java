@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the cheapest way to finish a conjunction, as a shortest path through the sets of its
  * members. It grows orders from the rows in hand and from every other start at once, and always
- * extends the cheapest. So {@link Scouts} never go where it already costs more than the best way.
+ * extends the cheapest. So {@link JoinSample} never go where it already costs more than the best
+ * way.
  */
 final class Lookahead {
   private static final int LEAST_SCOUTS = 4;
@@ -37,7 +38,7 @@ final class Lookahead {
    * @param sides the members at which a {@link SideJoin} may begin
    */
   record Halt(
-      Leg leg,
+      JoinStep step,
       Batch rows,
       int row,
       long ofRow,
@@ -47,10 +48,10 @@ final class Lookahead {
       long sides) {}
 
   /** An order, and about how many look-ups it saves. */
-  record Advice(Leg leg, double saving) {}
+  record Advice(JoinStep step, double saving) {}
 
   /** An order. One that restarts has its {@code first} member; for the rows in hand that is -1. */
-  private record Way(Prospect end, int first, double price) implements Comparable<Way> {
+  private record Way(CostedPrefix end, int first, double price) implements Comparable<Way> {
     boolean restarts() {
       return first >= 0;
     }
@@ -98,28 +99,28 @@ final class Lookahead {
     long pending = halt.inAll + (halt.rows.size() - halt.row);
     int scouts = scoutsFor((double) pending);
     sunk = run.probes() + run.entries() - readsBefore;
-    int member = halt.leg.member();
+    int member = halt.step.member();
     met(
         new Hub(
             halt.firstMember,
             member,
-            members.fresh(member, halt.leg.placed()),
+            members.fresh(member, halt.step.placed()),
             halt.inAll,
             Double.MIN_NORMAL));
-    Prospect here = begin(halt, scouts);
-    Way way = search(halt.leg.placed(), pending);
+    CostedPrefix here = begin(halt, scouts);
+    Way way = search(halt.step.placed(), pending);
     // A step that is short may lead to much more, which deserves a closer look.
     if (way != null && scoutsFor(way.price) >= 3 * scouts) {
       here = begin(halt, scoutsFor(way.price));
-      way = search(halt.leg.placed(), (long) way.price);
+      way = search(halt.step.placed(), (long) way.price);
     }
     if (way == null) {
-      return new Advice(halt.leg, 0);
+      return new Advice(halt.step, 0);
     }
     // The order under way is followed only until it has clearly lost.
     double bar = DETOUR_MARGIN * way.price;
-    Prospect onward = here;
-    for (Leg leg = halt.leg;
+    CostedPrefix onward = here;
+    for (JoinStep leg = halt.step;
         leg != null && onward.least() <= bar + LookaheadThreshold.WORTHWHILE_SAVING;
         leg = leg.next()) {
       onward = onward.then(leg.member());
@@ -132,13 +133,13 @@ final class Lookahead {
   }
 
   /** The scouts of a join that has no rows in hand. */
-  Prospect start(Scouts scouts, int count) {
+  CostedPrefix start(JoinSample scouts, int count) {
     return sample(scouts, count, 0, input, 0, 0);
   }
 
   /** Notes that an order from {@code first} has so many matches where it ends. */
-  void met(int first, Prospect end, long matches) {
-    Prospect before = requireNonNull(end.previous);
+  void met(int first, CostedPrefix end, long matches) {
+    CostedPrefix before = requireNonNull(end.previous);
     met(new Hub(first, end.member, members.fresh(end.member, before.placed), matches, before.rows));
   }
 
@@ -148,7 +149,7 @@ final class Lookahead {
   }
 
   /** The cheapest whole order that begins at a constant or as {@code first}, if one is found. */
-  @Nullable Prospect cheapestStart(Prospect start, int first) {
+  @Nullable CostedPrefix cheapestStart(CostedPrefix start, int first) {
     open.clear();
     for (long firsts = members.ready(0); firsts != 0; firsts &= firsts - 1) {
       int member = Long.numberOfTrailingZeros(firsts);
@@ -194,13 +195,13 @@ final class Lookahead {
   }
 
   /** Offers the first step of every way, and returns the rows in hand. */
-  private Prospect begin(Halt halt, int count) {
+  private CostedPrefix begin(Halt halt, int count) {
     open.clear();
-    Scouts scouts = new Scouts(run, count, null, halt.sides);
-    Leg leg = halt.leg;
+    JoinSample scouts = new JoinSample(run, count, null, halt.sides);
+    JoinStep leg = halt.step;
     // A row that brings most of the matches must not be missed, nor be taken for the usual one.
     int onHub = 2 * halt.ofRow > halt.inAll ? count / 2 : 0;
-    Prospect here = sample(scouts, count, leg.placed(), halt.rows, halt.row, onHub);
+    CostedPrefix here = sample(scouts, count, leg.placed(), halt.rows, halt.row, onHub);
     long nexts =
         leg.placed() == 0
             ? members.ready(0)
@@ -209,7 +210,7 @@ final class Lookahead {
       offer(here.then(Long.numberOfTrailingZeros(nexts)), -1);
     }
     if (halt.mayRestart) {
-      Prospect start = start(scouts, count);
+      CostedPrefix start = start(scouts, count);
       for (long firsts = members.ready(0); firsts != 0; firsts &= firsts - 1) {
         int member = Long.numberOfTrailingZeros(firsts);
         // Scouts see nothing past a path or a union, so only experience speaks for that.
@@ -224,7 +225,8 @@ final class Lookahead {
   }
 
   /** Sends some scouts to the row {@code from}, and spreads the others over the rest. */
-  private Prospect sample(Scouts scouts, int count, long placed, Batch rows, int from, int onHub) {
+  private CostedPrefix sample(
+      JoinSample scouts, int count, long placed, Batch rows, int from, int onHub) {
     int onFirst = rows.size() - from == 1 ? count : onHub;
     int first = onFirst == 0 ? from : from + 1;
     double stride = (double) (rows.size() - first) / Math.max(1, count - onFirst);
@@ -234,19 +236,19 @@ final class Lookahead {
       picked[at] = at < onFirst ? from : first + (int) ((at - onFirst + 0.5) * stride);
       weights[at] = at < onFirst ? 1.0 / onFirst : stride;
     }
-    return new Prospect(members, scouts, placed, rows.select(picked, count), weights);
+    return new CostedPrefix(members, scouts, placed, rows.select(picked, count), weights);
   }
 
-  private void offer(Prospect sampled, int first) {
-    Prospect end = first >= 0 ? withHubs(sampled, first) : sampled;
+  private void offer(CostedPrefix sampled, int first) {
+    CostedPrefix end = first >= 0 ? withHubs(sampled, first) : sampled;
     open.add(
         new Way(end, first, first >= 0 ? RESTART_MARGIN * end.least() + 2 * sunk : end.least()));
   }
 
   /** What scouts saw of an order from {@code first}, with the hubs that runs have met. */
-  Prospect withHubs(Prospect sampled, int first) {
-    Prospect end = sampled;
-    Prospect before = requireNonNull(sampled.previous);
+  CostedPrefix withHubs(CostedPrefix sampled, int first) {
+    CostedPrefix end = sampled;
+    CostedPrefix before = requireNonNull(sampled.previous);
     for (Hub hub : hubs) {
       if (hub.first == first
           && hub.member == end.member
@@ -259,13 +261,13 @@ final class Lookahead {
 
   /** Leaves have their obvious places, so only the other members make orders branch. */
   private void extend(Way way, long present) {
-    Prospect end = way.end;
+    CostedPrefix end = way.end;
     long branching = 0;
-    Prospect leaf = null;
+    CostedPrefix leaf = null;
     for (long rest = sensible(end.placed, present, true); rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
       if (end.isLeaf(member)) {
-        Prospect longer = end.then(member);
+        CostedPrefix longer = end.then(member);
         leaf = leaf == null || urgency(longer) > urgency(leaf) ? longer : leaf;
       } else {
         branching |= 1L << member;
@@ -281,7 +283,7 @@ final class Lookahead {
   }
 
   /** Positive for a leaf that is likely to drop rows, or can do nothing else. */
-  private double urgency(Prospect leaf) {
+  private double urgency(CostedPrefix leaf) {
     boolean onlyChecks = members.fresh(leaf.member, leaf.placed & ~(1L << leaf.member)) == 0;
     return (onlyChecks ? NEUTRAL : REDUCING) - leaf.fanOut;
   }
@@ -311,15 +313,15 @@ final class Lookahead {
   }
 
   /** The order, with each leaf that only adds a value moved to where the rows are fewest. */
-  Leg legs(Prospect end) {
-    List<Prospect> steps = new ArrayList<>();
-    for (Prospect at = end; at.previous != null; at = at.previous) {
+  JoinStep legs(CostedPrefix end) {
+    List<CostedPrefix> steps = new ArrayList<>();
+    for (CostedPrefix at = end; at.previous != null; at = at.previous) {
       steps.addFirst(at);
     }
-    List<Prospect> order = new ArrayList<>();
+    List<CostedPrefix> order = new ArrayList<>();
     long moved = 0;
-    for (Prospect step : steps) {
-      Prospect follows = narrowest(step, moved);
+    for (CostedPrefix step : steps) {
+      CostedPrefix follows = narrowest(step, moved);
       moved |= follows == null ? 0 : 1L << step.member;
       order.add(follows == null ? order.size() : order.indexOf(follows) + 1, step);
     }
@@ -329,18 +331,18 @@ final class Lookahead {
       inTurn[at] = order.get(at).member;
       fanOuts[at] = order.get(at).fanOut;
     }
-    return Leg.of(members, inTurn, fanOuts);
+    return JoinStep.of(members, inTurn, fanOuts);
   }
 
   /** The earlier step that this one should follow directly, if any, of those not moved. */
-  private @Nullable Prospect narrowest(Prospect step, long moved) {
-    Prospect before = step.previous;
+  private @Nullable CostedPrefix narrowest(CostedPrefix step, long moved) {
+    CostedPrefix before = step.previous;
     if (before == null || step.fanOut > NEUTRAL || !before.isLeaf(step.member)) {
       return null;
     }
     long fresh = members.fresh(step.member, before.placed);
-    Prospect narrowest = null;
-    for (Prospect at = before.previous;
+    CostedPrefix narrowest = null;
+    for (CostedPrefix at = before.previous;
         at != null
             && at.previous != null
             && members.fresh(step.member, at.placed) == fresh

@@ -1,6 +1,6 @@
 package dev.hindsight.operators;
 
-import dev.hindsight.algebra.Limit;
+import dev.hindsight.algebra.VariableLimit;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.functions.TermOrder;
 import dev.hindsight.storage.ShardView;
@@ -21,7 +21,7 @@ final class ObjectIndex {
   /**
    * The places of the objects, from the least on.
    *
-   * @param searchable whether those within a {@link Limit} lie at one end
+   * @param searchable whether those within a {@link VariableLimit} lie at one end
    */
   record Order(int[] places, boolean searchable) {}
 
@@ -45,7 +45,7 @@ final class ObjectIndex {
     if (!ranked) {
       try (MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
         if (memory.tryResize((long) SORTING_BYTES_PER_OBJECT * objects.length)) {
-          order = Fiber.inOneGo(8L * objects.length, () -> sorted(run));
+          order = Fiber.offload(8L * objects.length, () -> sorted(run));
           ranked = true;
         }
       }

@@ -2,8 +2,8 @@ package dev.hindsight.operators;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.hindsight.core.Doorkeeper;
 import dev.hindsight.core.MemoryAccount;
-import dev.hindsight.core.Sightings;
 import dev.hindsight.storage.ShardView;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ final class ObjectIndexes implements MemoryAccount.Cache {
   private static final int PARTS = 8;
 
   private final MemoryAccount account;
-  private final Sightings sightings = new Sightings();
+  private final Doorkeeper doorkeeper = new Doorkeeper();
 
   /** None makes way for another, or a scan that is too large for them would build each in vain. */
   private final Cache<Object, ObjectIndex> byBlock =
@@ -44,7 +44,7 @@ final class ObjectIndexes implements MemoryAccount.Cache {
   @Nullable ObjectIndex of(ShardView.Block block) {
     ObjectIndex index = byBlock.getIfPresent(block.identity());
     if (index == null
-        && sightings.again(System.identityHashCode(block.identity()))
+        && doorkeeper.again(System.identityHashCode(block.identity()))
         && weigh() + bytesFor(block.mostObjects())
             <= Math.min(account.limitBytes() / PARTS, account.roomBytes())) {
       index = new ObjectIndex(block);

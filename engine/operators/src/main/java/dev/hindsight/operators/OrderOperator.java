@@ -37,7 +37,7 @@ final class OrderOperator implements Operator {
   private final int[] firstKeySlots;
   private final long computedKeys;
   private final boolean spills;
-  private final Gathering gathering;
+  private final ParallelAggregation aggregation;
   private final @Nullable BestFirst bestFirst;
 
   OrderOperator(Plan.Order order, boolean spills) {
@@ -48,7 +48,7 @@ final class OrderOperator implements Operator {
     keys = order.keys();
     evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
     needed = order.needed();
-    gathering = new Gathering(order.input(), source, needed <= MIN_ROWS_BETWEEN_CUTS);
+    aggregation = new ParallelAggregation(order.input(), source, needed <= MIN_ROWS_BETWEEN_CUTS);
     bestFirst = needed <= MIN_ROWS_BETWEEN_CUTS ? BestFirst.of(order) : null;
     computedKeys = keys.stream().filter(key -> key.value() instanceof Expression.Call).count();
     firstKeySlots = keys.stream().limit(1).flatMapToInt(key -> key.value().slots()).toArray();
@@ -64,7 +64,7 @@ final class OrderOperator implements Operator {
       }
     }
     try (Rows rows = new Rows(run, input)) {
-      gather(run, rows, () -> gathering.run(run, input, rows, helper -> new Rows(helper, input)));
+      gather(run, rows, () -> aggregation.run(run, input, rows, helper -> new Rows(helper, input)));
       return rows.pushTo(sink);
     }
   }
@@ -87,7 +87,7 @@ final class OrderOperator implements Operator {
     }
   }
 
-  private final class Rows implements Gathering.Gatherer<Rows>, IdHolder {
+  private final class Rows implements ParallelAggregation.Gatherer<Rows>, IdHolder {
     private final Run run;
     private final Batch none;
     private final long rowBytes;
@@ -155,7 +155,7 @@ final class OrderOperator implements Operator {
         return null;
       }
       try {
-        Batch all = Fiber.inOneGo(count / EFFORT_TO_RANK, () -> Buffer.concatenate(held));
+        Batch all = Fiber.offload(count / EFFORT_TO_RANK, () -> Buffer.concatenate(held));
         return new Sorted(all, sort(run, all));
       } catch (KeysTooLong _) {
         giveUpIds();
@@ -278,7 +278,7 @@ final class OrderOperator implements Operator {
     }
     Algebra.SortKey by = keys.get(key);
     long[] ranked =
-        Fiber.inOneGo(
+        Fiber.offload(
             (long) EFFORT_TO_RANK * count, () -> rank(run, values, by, order, from, needed - from));
     int start = 0;
     for (int end = 1; end <= ranked.length && from + start < needed; end++) {

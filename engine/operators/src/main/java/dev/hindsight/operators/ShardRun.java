@@ -159,7 +159,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     TemporaryFile file = movedText == null ? new TemporaryFile(scratch()) : movedText;
     movedText = file;
     pinnedBytes = Math.max(pinnedBytes, table.bytesHeld());
-    return Fiber.inOneGo(
+    return Fiber.offload(
         table.textBytes(),
         () -> {
           file.checkRoom();
@@ -266,7 +266,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     TermTable table = strangers;
     if (table != null && table.size() > 2 * PAGE_TERMS && !table.hasRoom(PAGE_TERMS, PAGE_BYTES)) {
       checkRoomToGrow(table, PAGE_TERMS, PAGE_BYTES);
-      Fiber.inOneGo(
+      Fiber.offload(
           table.size(),
           () -> {
             table.makeRoom(PAGE_TERMS, PAGE_BYTES);

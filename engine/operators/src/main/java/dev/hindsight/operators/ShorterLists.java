@@ -8,8 +8,8 @@ import java.util.stream.IntStream;
 
 /**
  * Intersects the lists of a cycle from the short side. A row whose list is long goes first to a
- * {@linkplain Leg#rivals rival} pattern that has a much shorter one for it, and the long list is
- * then only probed. So no row costs much more than its shortest list.
+ * {@linkplain JoinStep#rivals rival} pattern that has a much shorter one for it, and the long list
+ * is then only probed. So no row costs much more than its shortest list.
  */
 final class ShorterLists {
   /** How many times as long a list must be to be worth avoiding. */
@@ -19,18 +19,18 @@ final class ShorterLists {
 
   private final ShardRun run;
   private final ConjunctionMembers members;
-  private final Leg leg;
+  private final JoinStep step;
   private final Batch rows;
   private final ShardView.Cursor cursor;
   private final List<Rival> rivals = new ArrayList<>();
 
-  ShorterLists(ShardRun run, ConjunctionMembers members, Leg leg, Batch rows) {
+  ShorterLists(ShardRun run, ConjunctionMembers members, JoinStep step, Batch rows) {
     this.run = run;
     this.members = members;
-    this.leg = leg;
+    this.step = step;
     this.rows = rows;
     cursor = run.briefCursor();
-    for (long rest = leg.rivals(); rest != 0; rest &= rest - 1) {
+    for (long rest = step.rivals(); rest != 0; rest &= rest - 1) {
       int member = Long.numberOfTrailingZeros(rest);
       MatchOperator pattern = (MatchOperator) members.operators[member];
       rivals.add(new Rival(member, pattern, pattern.constants(run), IntStream.builder()));
@@ -52,17 +52,17 @@ final class ShorterLists {
     if (best != null) {
       best.rows.add(row);
       run.took(Shortcut.SHORTER_LIST);
-      run.count(leg.counter(), -1, 0);
+      run.count(step.counter(), -1, 0);
     }
     return best != null;
   }
 
   /** Sends the rows that it took on their ways, until one returns false. */
-  boolean send(BiPredicate<Leg, Batch> way) {
+  boolean send(BiPredicate<JoinStep, Batch> way) {
     for (Rival rival : rivals) {
       int[] own = rival.rows.build().toArray();
       if (own.length > 0
-          && !way.test(leg.startingWith(rival.member, members), rows.select(own, own.length))) {
+          && !way.test(step.startingWith(rival.member, members), rows.select(own, own.length))) {
         return false;
       }
     }

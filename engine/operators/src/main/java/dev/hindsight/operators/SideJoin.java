@@ -17,7 +17,7 @@ final class SideJoin implements MatchOperator.Watch {
 
   private final ShardRun run;
   private final ConjunctionMembers members;
-  private final List<Leg> legs;
+  private final List<JoinStep> legs;
   private final long present;
 
   /** What each leg has given, after the one row that the first is given. */
@@ -28,7 +28,7 @@ final class SideJoin implements MatchOperator.Watch {
   private @Nullable JoinTable table;
   private int[] slots = {};
 
-  private SideJoin(ShardRun run, ConjunctionMembers members, List<Leg> legs, long present) {
+  private SideJoin(ShardRun run, ConjunctionMembers members, List<JoinStep> legs, long present) {
     this.run = run;
     this.members = members;
     this.legs = legs;
@@ -38,7 +38,8 @@ final class SideJoin implements MatchOperator.Watch {
   }
 
   /** Null unless the order begins with such a side. */
-  static @Nullable SideJoin of(ShardRun run, ConjunctionMembers members, Leg first, Batch rows) {
+  static @Nullable SideJoin of(
+      ShardRun run, ConjunctionMembers members, JoinStep first, Batch rows) {
     if (rows.size() < LEAST_ROWS
         || !(members.operators[first.member()] instanceof MatchOperator start
             && start.isApartFrom(rows))) {
@@ -46,13 +47,13 @@ final class SideJoin implements MatchOperator.Watch {
     }
     long present = members.present(rows);
     long side = members.mentions(first.member());
-    List<Leg> legs = new ArrayList<>(List.of(first));
-    for (Leg leg = first.next(); leg != null; leg = leg.next()) {
-      long mentions = members.mentions(leg.member());
-      if (!members.extendsSide(leg.member(), side)) {
+    List<JoinStep> legs = new ArrayList<>(List.of(first));
+    for (JoinStep step = first.next(); step != null; step = step.next()) {
+      long mentions = members.mentions(step.member());
+      if (!members.extendsSide(step.member(), side)) {
         return null;
       }
-      legs.add(leg);
+      legs.add(step);
       if ((mentions & present) != 0) {
         return new SideJoin(run, members, legs, present);
       }
@@ -79,10 +80,10 @@ final class SideJoin implements MatchOperator.Watch {
     if (at == legs.size()) {
       return hold(batch);
     }
-    Leg leg = legs.get(at);
-    Operator operator = members.operators[leg.member()];
+    JoinStep step = legs.get(at);
+    Operator operator = members.operators[step.member()];
     if (!(operator instanceof MatchOperator pattern)) {
-      return operator.run(run, batch, kept -> follow(at + 1, kept.without(leg.dead())));
+      return operator.run(run, batch, kept -> follow(at + 1, kept.without(step.dead())));
     }
     // The last binds what the rows would have given it, and the join needs all of that.
     boolean isLast = at == legs.size() - 1;
@@ -92,8 +93,8 @@ final class SideJoin implements MatchOperator.Watch {
             == pattern.join(
                 run,
                 batch,
-                !isLast && leg.needsOneMatch(),
-                isLast ? NONE_DEAD : leg.dead(),
+                !isLast && step.needsOneMatch(),
+                isLast ? NONE_DEAD : step.dead(),
                 left,
                 this,
                 null,
@@ -118,7 +119,7 @@ final class SideJoin implements MatchOperator.Watch {
   }
 
   /** The leg that ends the side. */
-  Leg last() {
+  JoinStep last() {
     return legs.getLast();
   }
 
@@ -152,7 +153,7 @@ final class SideJoin implements MatchOperator.Watch {
 
   /** Whether it can be joined again, to other rows on the same way. */
   @SuppressWarnings("ReferenceEquality") // Another leg may have another order behind it.
-  boolean fits(Leg first, Batch rows) {
+  boolean fits(JoinStep first, Batch rows) {
     return first == legs.getFirst() && members.present(rows) == present;
   }
 

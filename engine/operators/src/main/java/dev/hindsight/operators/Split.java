@@ -25,7 +25,7 @@ final class Split {
   private final Batch input;
   private final int part;
   private long[] parts = WHOLE;
-  private @Nullable Leg order;
+  private @Nullable JoinStep order;
 
   Split(Plan head, Batch input) {
     this(head, input, 0);
@@ -80,7 +80,7 @@ final class Split {
   }
 
   /** The order that a later part must follow. */
-  @Nullable Leg order() {
+  @Nullable JoinStep order() {
     return part > 0 ? order : null;
   }
 
@@ -90,7 +90,7 @@ final class Split {
   }
 
   /** Hears in which order the join goes on from its first pattern. */
-  void follow(Leg leg) {
+  void follow(JoinStep leg) {
     order = leg;
   }
 

@@ -9,8 +9,8 @@ import dev.hindsight.text.Clause;
 import dev.hindsight.text.Search;
 import dev.hindsight.text.Substrings;
 import dev.hindsight.text.index.Candidates;
-import dev.hindsight.text.index.Effort;
 import dev.hindsight.text.index.IndexSnapshot;
+import dev.hindsight.text.index.SearchBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -171,8 +171,8 @@ public final class TextConditions {
     @Nullable Candidates candidates;
   }
 
-  private static Effort effortOf(Run run) {
-    return new Effort() {
+  private static SearchBudget effortOf(Run run) {
+    return new SearchBudget() {
       @Override
       public void pause() {
         run.checkpoint();

@@ -47,7 +47,7 @@ public final class TupleSet {
     buckets[bucket] = ++size;
     if (2 * size == buckets.length) {
       int length = buckets.length * (size < 4096 ? 4 : 2);
-      buckets = Fiber.inOneGo(size, () -> grow(length));
+      buckets = Fiber.offload(size, () -> grow(length));
     }
     return size - 1;
   }

@@ -3,7 +3,7 @@ package dev.hindsight.query;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -44,10 +44,10 @@ public final class ForeignFeatures {
   private ForeignFeatures() {}
 
   /** The predicates of a shape that name such a feature. */
-  public static List<Term> in(Outline outline) {
+  public static List<Term> in(QueryBlocks blocks) {
     List<Term> foreign = new ArrayList<>(0);
-    for (int item = 0; item < outline.items(); item++) {
-      var pattern = outline.pattern(item);
+    for (int item = 0; item < blocks.items(); item++) {
+      var pattern = blocks.pattern(item);
       Term predicate = pattern == null ? null : pattern.fixedPredicate();
       if (predicate != null && isForeign(predicate)) {
         foreign.add(predicate);

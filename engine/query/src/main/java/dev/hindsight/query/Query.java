@@ -7,7 +7,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,15 +83,15 @@ public record Query(
   }
 
   /** Whether its copy covers all that it reads. */
-  public boolean isLocal(Outline outline) {
-    return outline.isLocal(catalog, stores, copy.at(catalog).coverage());
+  public boolean isLocal(QueryBlocks blocks) {
+    return blocks.isLocal(catalog, stores, copy.at(catalog).coverage());
   }
 
   /** Whether its copy may cover any of the patterns. */
-  public boolean mayReadCopy(Outline outline) {
+  public boolean mayReadCopy(QueryBlocks blocks) {
     Coverage coverage = copy.at(catalog).coverage();
     return coverage != Coverage.NONE
-        && !outline.everyPredicate(it -> (coverage.stores(it) & catalog.summary().stores(it)) == 0);
+        && !blocks.everyPredicate(it -> (coverage.stores(it) & catalog.summary().stores(it)) == 0);
   }
 
   /** The same with an empty footprint. */

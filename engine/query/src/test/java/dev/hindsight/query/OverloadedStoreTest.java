@@ -7,7 +7,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
@@ -80,10 +80,10 @@ class OverloadedStoreTest {
   private CompletableFuture<Optional<ErrorCode>> failureOf(
       String subject, int shape, Deadline deadline) {
     ParsedQuery parsed = Queries.parse(count(subject, shape), null);
-    Outline outline = Outline.of(parsed.shape());
+    QueryBlocks blocks = QueryBlocks.of(parsed.shape());
     PreparedPlan plan =
         new PreparedPlan(
-            outline, Optimizer.choose(outline, federation.catalog(), 0, Estimates.CATALOG));
+            blocks, Optimizer.choose(blocks, federation.catalog(), 0, Estimates.CATALOG));
     Query query =
         new Query(
             parsed.shape(),

@@ -26,7 +26,7 @@ import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.query.run.PreparedPlan;
@@ -291,13 +291,13 @@ public final class TestFederation implements Network, AutoCloseable {
   }
 
   public List<List<Term>> select(QueryEngine engine, Query query, List<RunStats> stats) {
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
     Rows rows = new Rows();
     stats.add(
         run(
             engine,
             query,
-            new PreparedPlan(outline, Optimizer.choose(outline, catalog, 0, Estimates.CATALOG)),
+            new PreparedPlan(blocks, Optimizer.choose(blocks, catalog, 0, Estimates.CATALOG)),
             Double.POSITIVE_INFINITY,
             rows));
     return rows.all;
@@ -328,7 +328,7 @@ public final class TestFederation implements Network, AutoCloseable {
   }
 
   public List<List<Term>> select(Query query, Endpoints endpoints, RandomGenerator random) {
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
     int[] sizes = {1, 2, 3, 7, 64, 8192};
     int batchRows = sizes[random.nextInt(sizes.length)];
     QueryEngine engine =
@@ -347,20 +347,20 @@ public final class TestFederation implements Network, AutoCloseable {
       Choices choices =
           random.nextInt(4) == 0
               ? Optimizer.choose(
-                  outline,
+                  blocks,
                   catalog,
-                  query.isLocal(outline) ? ShapeClass.ON_COPY : 0,
+                  query.isLocal(blocks) ? ShapeClass.ON_COPY : 0,
                   Estimates.CATALOG)
-              : Optimizer.random(outline, catalog, random);
+              : Optimizer.random(blocks, catalog, random);
       if (run(
               engine,
               query,
               new PreparedPlan(
-                  outline,
+                  blocks,
                   choices,
                   // With no guess, or a bad one, scouts find the detour.
                   (_, _, _) ->
-                      Optional.of(Optimizer.random(outline, catalog, random))
+                      Optional.of(Optimizer.random(blocks, catalog, random))
                           .filter(_ -> random.nextBoolean())),
               random.nextInt(4) == 0 ? random.nextDouble(300) : Double.POSITIVE_INFINITY,
               rows)

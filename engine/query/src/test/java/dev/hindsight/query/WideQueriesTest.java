@@ -15,7 +15,7 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.Queries;
@@ -60,7 +60,7 @@ class WideQueriesTest {
                               Fiber.pass();
                               return true;
                             });
-                    var _ = Outline.of(wide);
+                    var _ = QueryBlocks.of(wide);
                     return other.isDone();
                   })
               .join());
@@ -72,7 +72,8 @@ class WideQueriesTest {
   @Test
   void thirtyGroupsOfTwoThousandPatternsAreAccepted() {
     String group = "{" + repeated(2000, "?s <urn:p> <urn:o#>", " . ") + "}";
-    assertDoesNotThrow(() -> Outline.of(shapeOf("ASK {" + repeated(30, group, " UNION ") + "}")));
+    assertDoesNotThrow(
+        () -> QueryBlocks.of(shapeOf("ASK {" + repeated(30, group, " UNION ") + "}")));
   }
 
   @Test
@@ -148,10 +149,10 @@ class WideQueriesTest {
               return batches.isEmpty();
             }
           };
-      Outline outline = Fiber.start(stores.loops().next(), () -> Outline.of(query.shape())).join();
+      QueryBlocks blocks =
+          Fiber.start(stores.loops().next(), () -> QueryBlocks.of(query.shape())).join();
       var plan =
-          new PreparedPlan(
-              outline, Optimizer.choose(outline, query.catalog(), 0, Estimates.CATALOG));
+          new PreparedPlan(blocks, Optimizer.choose(blocks, query.catalog(), 0, Estimates.CATALOG));
       stores.run(
           new QueryEngine(stores, Endpoints.NONE), query, plan, Double.POSITIVE_INFINITY, sink);
       assertEquals(600, batches.stream().mapToInt(rows -> rows).sum());
@@ -163,12 +164,13 @@ class WideQueriesTest {
   void planningEndsWithItsRequest(@TempDir Path folder) {
     try (TestFederation stores = new TestFederation(folder, 1)) {
       stores.insert(0, List.of(edge(1, 2)));
-      Outline outline = Outline.of(shapeOf("ASK {" + repeated(500, "?s <urn:p> ?o#", " . ") + "}"));
+      QueryBlocks blocks =
+          QueryBlocks.of(shapeOf("ASK {" + repeated(500, "?s <urn:p> ?o#", " . ") + "}"));
       Deadline deadline = Deadline.afterMillis(600_000);
       Supplier<Object> cancelledMidway =
           () -> {
             deadline.cancel();
-            return Optimizer.choose(outline, stores.catalog(), 0, Estimates.CATALOG);
+            return Optimizer.choose(blocks, stores.catalog(), 0, Estimates.CATALOG);
           };
       assertEquals(
           ErrorCode.CANCELLED,

@@ -7,9 +7,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.functions.FunctionLibrary;
 import dev.hindsight.functions.KnownCall;
 import dev.hindsight.functions.LanguageTags;
-import dev.hindsight.functions.Library;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -170,7 +170,7 @@ final class Expressions {
 
   private static String name(ExprFunction call) {
     if (call instanceof E_Function) {
-      return Library.canonicalName(call.getFunctionIRI(), call.numArgs());
+      return FunctionLibrary.canonicalName(call.getFunctionIRI(), call.numArgs());
     }
     return call.getOpName() != null
         ? call.getOpName()

@@ -34,8 +34,8 @@ public final class Queries {
 
   private static final long CHAIN_STACK_BYTES = 16 << 20;
 
-  private static final StencilCache STENCILS = new StencilCache();
-  private static final BoundStencils BOUND = new BoundStencils();
+  private static final TemplateCache STENCILS = new TemplateCache();
+  private static final BoundTemplates BOUND = new BoundTemplates();
 
   private Queries() {}
 

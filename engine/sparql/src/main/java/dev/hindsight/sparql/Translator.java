@@ -23,8 +23,8 @@ import org.apache.jena.sparql.core.Var;
 
 /**
  * From Jena's syntax tree to a parsed query. Of a lifted constant it asks only which others it
- * equals, and {@link EqualValues#equalsOnlyItself}. That is what lets {@link Stencil} reuse its
- * result for other constants.
+ * equals, and {@link EqualValues#equalsOnlyItself}. That is what lets {@link QueryTemplate} reuse
+ * its result for other constants.
  */
 final class Translator {
   private final List<Var> outputs = new ArrayList<>();

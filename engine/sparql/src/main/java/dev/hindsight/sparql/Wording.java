@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The exact text of a recurring query around its open holes. A text that matches it has the same
- * {@link Stencil}, and only its constants need the lexer.
+ * {@link QueryTemplate}, and only its constants need the lexer.
  */
 final class Wording {
   private static final int MAX_CHARACTERS = 8 << 10;
@@ -32,7 +32,7 @@ final class Wording {
   private final Gap[] gaps;
   private final int holes;
   private final Map<String, String> prefixes;
-  private final Stencil stencil;
+  private final QueryTemplate template;
 
   private Wording(
       String base,
@@ -40,13 +40,13 @@ final class Wording {
       Gap[] gaps,
       int holes,
       Map<String, String> prefixes,
-      Stencil stencil) {
+      QueryTemplate template) {
     this.base = base;
     this.fixed = fixed;
     this.gaps = gaps;
     this.holes = holes;
     this.prefixes = prefixes;
-    this.stencil = stencil;
+    this.template = template;
   }
 
   /**
@@ -60,7 +60,7 @@ final class Wording {
       Map<String, String> prefixes,
       Term[] terms,
       int[] firstEqual,
-      Stencil stencil) {
+      QueryTemplate template) {
     String text = skeleton.text();
     if (text.length() + base.length() > MAX_CHARACTERS) {
       return null;
@@ -87,7 +87,7 @@ final class Wording {
     }
     fixed.append(text, copied, text.length());
     return new Wording(
-        base, fixed.toString(), gaps.toArray(Gap[]::new), terms.length, prefixes, stencil);
+        base, fixed.toString(), gaps.toArray(Gap[]::new), terms.length, prefixes, template);
   }
 
   /** With its stencil, which it may be the last to keep. */
@@ -125,7 +125,7 @@ final class Wording {
     int rest = fixed.length() - matched;
     return text.length() - lexer.end() == rest
             && text.regionMatches(lexer.end(), fixed, matched, rest)
-        ? stencil.fill(terms)
+        ? template.fill(terms)
         : null;
   }
 

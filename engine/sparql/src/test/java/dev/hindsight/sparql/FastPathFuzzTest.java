@@ -158,7 +158,7 @@ class FastPathFuzzTest {
 
   @Test
   void stencilsAgreeWithTheParser() {
-    StencilCache cache = new StencilCache();
+    TemplateCache cache = new TemplateCache();
     int answered = 0;
     for (int i = 0; i < CASES; i++) {
       String text = draw(QUERIES);
@@ -182,7 +182,7 @@ class FastPathFuzzTest {
       String template = noisy(pick(QUERIES)).replaceAll(random.nextBoolean() ? " (?=%)" : "^", "");
       String[] pieces = template.split("(?=%[ci])");
       List<String> known = Stream.of(pieces).map(this::filled).toList();
-      StencilCache cache = new StencilCache();
+      TemplateCache cache = new TemplateCache();
       cache.parse(PROLOGUE + String.join("", known), Queries.DEFAULT_BASE);
       if (cache.parse(PROLOGUE + String.join("", known), Queries.DEFAULT_BASE) == null) {
         continue;
@@ -214,7 +214,7 @@ class FastPathFuzzTest {
             List.of("ASK { ?s ?p 1, 1 }", "ASK { ?s ?p 1, 2 }"),
             List.of("ASK { ?s ?p 1 }", "ASK { ?s ?p 1 } LIMIT 0"),
             List.of("ASK { ?s ?p ?o FILTER(?o = 'a') }", "ASK { ?s ?p ?o FILTER(?o = true) }"))) {
-      StencilCache cache = new StencilCache();
+      TemplateCache cache = new TemplateCache();
       cache.parse(pair.getFirst(), Queries.DEFAULT_BASE);
       assertNotNull(cache.parse(pair.getFirst(), Queries.DEFAULT_BASE), pair.getFirst());
       ParsedQuery fast = cache.parse(pair.getLast(), Queries.DEFAULT_BASE);
@@ -226,7 +226,7 @@ class FastPathFuzzTest {
 
   @Test
   void aWordingHoldsForItsOwnBaseAlone() {
-    StencilCache cache = new StencilCache();
+    TemplateCache cache = new TemplateCache();
     for (String base : List.of("http://a/", "http://b/")) {
       cache.parse("ASK { <s> ?p 1 }", base);
       assertEquals(

@@ -167,7 +167,7 @@ public final class Pending implements Transaction, AutoCloseable {
     for (Term graph : graphs) {
       cleared.add(graph);
       List.copyOf(inserts.with(QuadSet.Place.GRAPH, graph)).forEach(inserts::remove);
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
   }
 

@@ -51,7 +51,7 @@ final class QuadSet {
   Set<Quad> with(Place place, Term term) {
     Map<Term, Set<Quad>> index = indexes.get(place);
     if (index == null) {
-      index = Fiber.inOneGo(all.size(), () -> indexBy(place));
+      index = Fiber.offload(all.size(), () -> indexBy(place));
       indexes.put(place, index);
     }
     return index.getOrDefault(term, Set.of());

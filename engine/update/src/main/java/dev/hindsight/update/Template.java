@@ -41,7 +41,7 @@ final class Template {
   /** The template's variables are added to the list, whose order is that of a solution. */
   Template(List<org.apache.jena.sparql.core.Quad> source, Term usualGraph, List<String> variables) {
     for (var quad : source) {
-      Fiber.breathe();
+      Fiber.maybeYield();
       quads.add(
           new Place[] {
             place(quad.getSubject(), variables),
@@ -84,7 +84,7 @@ final class Template {
   void fill(@Nullable Term[] solution, Consumer<Quad> filled) {
     for (Place[] places : quads) {
       if (++filledCount % QUADS_PER_BREATH == 0) {
-        Fiber.breathe();
+        Fiber.maybeYield();
       }
       Term subject = term(places[0], solution);
       Term predicate = term(places[1], solution);

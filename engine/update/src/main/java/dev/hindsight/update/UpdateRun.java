@@ -90,7 +90,7 @@ final class UpdateRun {
 
   void apply(Update operation, boolean isLast) {
     last = isLast;
-    Fiber.breathe();
+    Fiber.maybeYield();
     context.check();
     switch (Modification.spelledOut(operation)) {
       case UpdateData data -> {

@@ -9,7 +9,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -92,7 +92,7 @@ final class Anchor {
    */
   static @Nullable Anchor choose(Algebra body, int favoured, Numbering numbering, Catalog catalog) {
     Anchor best =
-        IntStream.of(Outline.certainIn(body))
+        IntStream.of(QueryBlocks.certainIn(body))
             .filter(slot -> isNode(slot, body))
             .mapToObj(slot -> new Anchor(slot, body, numbering, catalog))
             .filter(anchor -> anchor.sound)
@@ -164,12 +164,12 @@ final class Anchor {
    * @throws TooLarge if there are more than so many
    */
   @Nullable Set<Term> affectedBy(
-      List<ChangeLog.Commit> commits, int most, Runner at, Runner other) {
+      List<RecentChanges.Commit> commits, int most, Runner at, Runner other) {
     List<Set<Term>> values = new ArrayList<>(stops.size());
     stops.forEach(_ -> values.add(new HashSet<>()));
     List<Quad> changed = new ArrayList<>();
     Map<Term, List<Quad>> doubtful = new HashMap<>();
-    for (ChangeLog.Commit commit : commits) {
+    for (RecentChanges.Commit commit : commits) {
       List<Quad> quads = commit.quads();
       if (quads == null && isReachedBy(commit)) {
         return null;
@@ -207,7 +207,7 @@ final class Anchor {
     return values.getFirst();
   }
 
-  private boolean isReachedBy(ChangeLog.Commit unlisted) {
+  private boolean isReachedBy(RecentChanges.Commit unlisted) {
     return !ofAnyPredicate.isEmpty() || watches.keySet().stream().anyMatch(unlisted::mayChange);
   }
 
@@ -258,7 +258,7 @@ final class Anchor {
   /** A variable that every branch leads to has the ways of them all. */
   private void spreadOver(Algebra.Union union, Map<Integer, Stop> known) {
     if (inBranches.containsKey(union)
-        || IntStream.of(Outline.certainIn(union)).noneMatch(known::containsKey)) {
+        || IntStream.of(QueryBlocks.certainIn(union)).noneMatch(known::containsKey)) {
       return;
     }
     List<Map<Integer, Stop>> branches = new ArrayList<>();
@@ -336,7 +336,7 @@ final class Anchor {
         watchRest(first, known);
         // The rest is joined to the first operand alone, whatever else binds its variables.
         Map<Integer, Stop> shared = new HashMap<>(known);
-        shared.keySet().retainAll(IntStream.of(Outline.certainIn(first)).boxed().toList());
+        shared.keySet().retainAll(IntStream.of(QueryBlocks.certainIn(first)).boxed().toList());
         algebra.operands().stream().skip(1).forEach(right -> visit(right, shared));
         algebra.expressions().stream()
             .flatMap(Expression::patterns)

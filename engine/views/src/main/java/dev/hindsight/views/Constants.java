@@ -91,7 +91,7 @@ final class Constants implements Scope {
   @Override
   public void checkpoint() {
     deadline.check();
-    Fiber.breathe();
+    Fiber.maybeYield();
   }
 
   @Override

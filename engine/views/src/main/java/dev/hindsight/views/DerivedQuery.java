@@ -9,7 +9,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import java.util.ArrayList;
@@ -32,7 +32,7 @@ final class DerivedQuery {
   private final Algebra root;
   private final List<Integer> outputs;
   private final Numbering numbering;
-  private volatile @Nullable Outline outlined;
+  private volatile @Nullable QueryBlocks outlined;
   private final Map<Long, Planned> byClass = new ConcurrentHashMap<>();
 
   DerivedQuery(Algebra root, List<Integer> outputs, Numbering numbering) {
@@ -42,21 +42,21 @@ final class DerivedQuery {
   }
 
   /** It is made for the first run, when the numbering is complete. */
-  private Outline outline() {
-    Outline outline = outlined;
-    if (outline == null) {
-      outline =
-          Outline.of(
+  private QueryBlocks blocks() {
+    QueryBlocks blocks = outlined;
+    if (blocks == null) {
+      blocks =
+          QueryBlocks.of(
               new Shape("derived", root, outputs, numbering.slots(), numbering.parameters(), 0));
-      outlined = outline;
+      outlined = blocks;
     }
-    return outline;
+    return blocks;
   }
 
   void run(Runner runner, ResultSink sink) {
-    Outline outline = outline();
-    Query query = runner.query(outline.shape(), runner.like().dataset());
-    if (!runner.engine().run(query, plan(outline, query), runner.budgetMicros(), sink).finished()) {
+    QueryBlocks blocks = blocks();
+    Query query = runner.query(blocks.shape(), runner.like().dataset());
+    if (!runner.engine().run(query, plan(blocks, query), runner.budgetMicros(), sink).finished()) {
       throw new Runner.OverBudget();
     }
   }
@@ -105,9 +105,9 @@ final class DerivedQuery {
     return bytes;
   }
 
-  private PreparedPlan plan(Outline outline, Query query) {
+  private PreparedPlan plan(QueryBlocks blocks, Query query) {
     Catalog catalog = query.catalog();
-    long shapeClass = ShapeClass.of(outline, query.parameters(), catalog) | ShapeClass.ON_COPY;
+    long shapeClass = ShapeClass.of(blocks, query.parameters(), catalog) | ShapeClass.ON_COPY;
     Planned known = byClass.get(shapeClass);
     if (known == null || known.statisticsEpoch < catalog.statisticsEpoch()) {
       if (byClass.size() >= MOST_PLANS) {
@@ -117,7 +117,7 @@ final class DerivedQuery {
           new Planned(
               catalog.statisticsEpoch(),
               new PreparedPlan(
-                  outline, Optimizer.choose(outline, catalog, shapeClass, Estimates.CATALOG)));
+                  blocks, Optimizer.choose(blocks, catalog, shapeClass, Estimates.CATALOG)));
       byClass.put(shapeClass, known);
     }
     return known.plan;

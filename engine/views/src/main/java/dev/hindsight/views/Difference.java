@@ -53,13 +53,13 @@ final class Difference {
   static @Nullable Difference between(
       Catalog from,
       Catalog to,
-      ChangeLog log,
+      RecentChanges log,
       Definition definition,
       Runner model,
       long worthNanos,
       boolean copied) {
     long millis = copied ? MOST_MILLIS : MOST_REMOTE_MILLIS;
-    List<ChangeLog.Commit> commits =
+    List<RecentChanges.Commit> commits =
         log.between(from.version(), to.version(), model.like().stores());
     Runner before = model.forUpkeep(from, millis);
     Runner after = model.forUpkeep(to, millis);
@@ -119,7 +119,7 @@ final class Difference {
       if ((counts[0] >= 0) == additions && !isNothing(counts)) {
         reader.accept(entry.getKey(), counts);
         any = true;
-        Fiber.breathe();
+        Fiber.maybeYield();
       }
     }
     return any;

@@ -7,9 +7,9 @@ import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.cache.SharedWork;
+import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.CpuAccount;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.Share;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.List;
@@ -36,14 +36,14 @@ final class Fills {
   private static final long LATE_FILL_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   /** New partitions, and the rows that were read from them if they are all that a query needs. */
-  record Filled(Map<List<Term>, Kept> partitions, boolean suffice, @Nullable Rows rows) {
+  record Filled(Map<List<Term>, CachedPartition> partitions, boolean suffice, @Nullable Rows rows) {
     static final Filled NOTHING = new Filled(Map.of(), false, null);
   }
 
   private final Definition definition;
-  private final Shared shared;
+  private final ViewContext context;
   private final Partitions partitions;
-  private final Upkeep upkeep;
+  private final ViewMaintenance maintenance;
   private final Balance balance;
   private final SharedWork<List<Term>> fills = new SharedWork<>();
   private final Set<List<Term>> fillingLate = ConcurrentHashMap.newKeySet();
@@ -55,14 +55,18 @@ final class Fills {
   private final Set<Integer> tooDear = ConcurrentHashMap.newKeySet();
 
   /** For those whose fill has failed. */
-  private final Map<Integer, Rest> rests = new ConcurrentHashMap<>();
+  private final Map<Integer, Backoff> rests = new ConcurrentHashMap<>();
 
   Fills(
-      Definition definition, Shared shared, Partitions partitions, Upkeep upkeep, Balance balance) {
+      Definition definition,
+      ViewContext context,
+      Partitions partitions,
+      ViewMaintenance maintenance,
+      Balance balance) {
     this.definition = definition;
-    this.shared = shared;
+    this.context = context;
     this.partitions = partitions;
-    this.upkeep = upkeep;
+    this.maintenance = maintenance;
     this.balance = balance;
   }
 
@@ -96,7 +100,8 @@ final class Fills {
         ? Double.POSITIVE_INFINITY
         : Math.min(
             1000 * FILL_SHARE * (double) query.deadline().remainingMillis(),
-            Math.max(LEAST_FILL_MICROS, FILL_RUNS * shared.predictedMicros().applyAsDouble(query)));
+            Math.max(
+                LEAST_FILL_MICROS, FILL_RUNS * context.predictedMicros().applyAsDouble(query)));
   }
 
   private static Set<Integer> bounded(Set<Integer> hashes) {
@@ -107,8 +112,8 @@ final class Fills {
   }
 
   private boolean isResting(List<Term> key) {
-    Rest rest = rests.get(key.hashCode());
-    return rest != null && !rest.isOver();
+    Backoff backoff = rests.get(key.hashCode());
+    return backoff != null && !backoff.isOver();
   }
 
   /**
@@ -119,7 +124,7 @@ final class Fills {
   @Nullable Filled complete(
       Runner query,
       List<List<Term>> keys,
-      Function<Map<List<Term>, Kept>, @Nullable Rows> reading) {
+      Function<Map<List<Term>, CachedPartition>, @Nullable Rows> reading) {
     List<Term> missing = partitions.firstMissing(keys);
     if (missing != null && awaitFill(query.like(), missing)) {
       missing = partitions.firstMissing(keys);
@@ -136,10 +141,10 @@ final class Fills {
     }
     long start = Fiber.computingNanos();
     SharedWork<List<Term>>.Lead lead = fills.lead(missing, query.like());
-    Map<List<Term>, Kept> filled = new HashMap<>();
+    Map<List<Term>, CachedPartition> filled = new HashMap<>();
     try (lead;
-        Haste.Claim haste = shared.haste().claim();
-        Growth growth = new Growth(shared)) {
+        PriorityBoost.Claim haste = context.priorityBoost().claim();
+        Growth growth = new Growth(context)) {
       fillMissing(
           keys,
           new Runner(
@@ -175,14 +180,15 @@ final class Fills {
   /** The other partitions stay, unless the terms that it leaves behind outweigh them. */
   private void failed(List<Term> key, long nanos) {
     bounded(rests.keySet());
-    rests.computeIfAbsent(key.hashCode(), _ -> new Rest()).begin();
+    rests.computeIfAbsent(key.hashCode(), _ -> new Backoff()).begin();
     balance.keptUp(nanos);
     if (partitions.isMostlyUnusedTerms()) {
       balance.failed();
     }
   }
 
-  private void fillMissing(List<List<Term>> keys, Runner runner, Map<List<Term>, Kept> into) {
+  private void fillMissing(
+      List<List<Term>> keys, Runner runner, Map<List<Term>, CachedPartition> into) {
     for (List<Term> key : keys) {
       if (!partitions.byKey().containsKey(key) && !into.containsKey(key)) {
         into.put(key, fill(key, runner));
@@ -201,26 +207,26 @@ final class Fills {
     if (loop == null || missing == null || isResting(missing)) {
       return;
     }
-    Haste.Claim haste = shared.haste().claim();
+    PriorityBoost.Claim haste = context.priorityBoost().claim();
     if (!haste.tryTake() || !fillingLate.add(missing)) {
       haste.close();
       return;
     }
-    Query query = upkeep.atLatest(LATE_FILL_MILLIS).like();
+    Query query = maintenance.atLatest(LATE_FILL_MILLIS).like();
     SharedWork<List<Term>>.Lead lead = fills.lead(missing, query);
     var _ =
         Fiber.start(
             loop,
             () -> {
-              Fiber.join(new Share(client));
+              Fiber.join(new ClientShare(client));
               try (lead;
                   haste;
-                  Growth growth = new Growth(shared)) {
+                  Growth growth = new Growth(context)) {
                 haste.tryHasten();
-                Map<List<Term>, Kept> filled = new HashMap<>();
+                Map<List<Term>, CachedPartition> filled = new HashMap<>();
                 fillMissing(
                     keys,
-                    new Runner(shared.engine(), lead.query(), parameters).charging(growth),
+                    new Runner(context.engine(), lead.query(), parameters).charging(growth),
                     filled);
                 keep(filled, query.catalog());
               } catch (HindsightException _) {
@@ -232,12 +238,12 @@ final class Fills {
             });
   }
 
-  private void keep(Map<List<Term>, Kept> filled, Catalog filledAt) {
-    upkeep.keep(filled, filledAt);
+  private void keep(Map<List<Term>, CachedPartition> filled, Catalog filledAt) {
+    maintenance.keep(filled, filledAt);
     filled.keySet().forEach(key -> wanted.remove(key.hashCode()));
   }
 
-  private Kept fill(List<Term> key, Runner query) {
+  private CachedPartition fill(List<Term> key, Runner query) {
     long start = Fiber.computingNanos();
     long[] booked = {0};
     Runner runner = query;
@@ -253,7 +259,7 @@ final class Fills {
                 partitions.dictionary(),
                 bytes -> {
                   if (bytes + partitions.dictionary().bytes()
-                      > shared.settings().limitBytes() / 2) {
+                      > context.settings().limitBytes() / 2) {
                     throw new TooLarge();
                   }
                   query.growth().keep(bytes - booked[0]);
@@ -261,6 +267,6 @@ final class Fills {
                 });
     long nanos = Fiber.computingNanos() - start;
     balance.filled(nanos);
-    return new Kept(key, partition, nanos);
+    return new CachedPartition(key, partition, nanos);
   }
 }

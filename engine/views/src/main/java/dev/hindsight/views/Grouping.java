@@ -3,8 +3,8 @@ package dev.hindsight.views;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
-import dev.hindsight.algebra.Limit;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.VariableLimit;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
@@ -61,13 +61,13 @@ final class Grouping implements Form {
     this.shortlist = shortlist;
     int ranged =
         residual.stream()
-            .map(Limit::of)
+            .map(VariableLimit::of)
             .filter(Objects::nonNull)
-            .mapToInt(Limit::slot)
+            .mapToInt(VariableLimit::slot)
             .findFirst()
             .orElse(-1);
     Predicate<Expression> isLimit =
-        it -> Stream.ofNullable(Limit.of(it)).anyMatch(limit -> limit.slot() == ranged);
+        it -> Stream.ofNullable(VariableLimit.of(it)).anyMatch(limit -> limit.slot() == ranged);
     limits = ranged < 0 ? null : Range.Limits.of(residual.stream().filter(isLimit).toList());
     List<Expression> others = residual.stream().filter(isLimit.negate()).toList();
     conditions = others.stream().map(Evaluator::compile).toList();
@@ -251,7 +251,7 @@ final class Grouping implements Form {
         into.add(ids, times);
       }
       if (row % ROWS_PER_BREATH == ROWS_PER_BREATH - 1) {
-        Fiber.breathe();
+        Fiber.maybeYield();
       }
     }
   }

@@ -13,10 +13,10 @@ final class Growth implements AutoCloseable {
   private final long mostBytes;
   private long lastingBytes;
 
-  Growth(Shared shared) {
-    memory = shared.memory().open();
-    unweighed = shared.unweighedBytes();
-    mostBytes = shared.settings().limitBytes();
+  Growth(ViewContext context) {
+    memory = context.memory().open();
+    unweighed = context.unweighedBytes();
+    mostBytes = context.settings().limitBytes();
   }
 
   /** Books what the work needs until it ends, or fails as {@link TooLarge}. */

@@ -2,11 +2,11 @@ package dev.hindsight.views;
 
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Strays;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 /** A shape that has had heavy runs: how many, which of its constants vary, and its views. */
 final class HeavyShape {
   private final Shape shape;
-  private final Outline outline;
-  private final Shared shared;
-  private final ChangeLog log;
+  private final QueryBlocks blocks;
+  private final ViewContext context;
+  private final RecentChanges log;
   private final Term[] firstParameters;
   private final ViewGuard guard;
-  private final Map<Integer, Rest> rests = new ConcurrentHashMap<>();
+  private final Map<Integer, Backoff> rests = new ConcurrentHashMap<>();
   private final LongAdder heavyNanos = new LongAdder();
   private final AtomicInteger heavyRuns = new AtomicInteger();
   private volatile long askedAtNanos = System.nanoTime();
@@ -35,13 +35,13 @@ final class HeavyShape {
 
   private volatile State state = new State(new BitSet(), null);
 
-  HeavyShape(Query first, Shared shared, ChangeLog log) {
+  HeavyShape(Query first, ViewContext context, RecentChanges log) {
     shape = first.shape();
-    outline = Outline.of(shape);
+    blocks = QueryBlocks.of(shape);
     firstParameters = first.parameters();
-    this.shared = shared;
+    this.context = context;
     this.log = log;
-    guard = new ViewGuard(shared.predictedMicros());
+    guard = new ViewGuard(context.predictedMicros());
   }
 
   Shape shape() {
@@ -105,19 +105,19 @@ final class HeavyShape {
   /** Whether one more heavy run would give it views, if it has none. It counts as being asked. */
   boolean isNearlyProven() {
     askedAtNanos = System.nanoTime();
-    return heavyRuns() + 1 >= shared.settings().heavyRuns();
+    return heavyRuns() + 1 >= context.settings().heavyRuns();
   }
 
   private boolean isProven() {
-    return heavyRuns() >= shared.settings().heavyRuns();
+    return heavyRuns() >= context.settings().heavyRuns();
   }
 
   /** A store that is out of service may have writes that no copy has heard of. */
   private boolean isReadable(Query query) {
     Catalog catalog = query.catalog();
     return log.has(catalog)
-        && (catalog.outages().stores() | Strays.putOff(catalog)) == 0
-        && query.isLocal(outline);
+        && (catalog.outages().stores() | LegacyStrayGraphs.putOff(catalog)) == 0
+        && query.isLocal(blocks);
   }
 
   private boolean fits(State known, Query query) {
@@ -137,7 +137,7 @@ final class HeavyShape {
           .filter(i -> !firstParameters[i].equals(query.parameters()[i]))
           .forEach(varying::set);
       state =
-          new State(varying, isProven() ? new Rewrite(shape, varying, shared, log, rests) : null);
+          new State(varying, isProven() ? new Rewrite(shape, varying, context, log, rests) : null);
     }
     return state;
   }

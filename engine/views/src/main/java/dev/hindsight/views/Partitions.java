@@ -13,7 +13,7 @@ final class Partitions {
   /** More than the terms of any partition take. */
   private static final int TERM_BYTES_PER_BYTE = 16;
 
-  private final Map<List<Term>, Kept> byKey = new ConcurrentHashMap<>();
+  private final Map<List<Term>, CachedPartition> byKey = new ConcurrentHashMap<>();
   private final Dictionary dictionary = new Dictionary();
   private final AtomicLong partitionBytes = new AtomicLong();
   private final AtomicLong heldFillNanos = new AtomicLong();
@@ -24,11 +24,11 @@ final class Partitions {
   }
 
   /** Not to be changed. */
-  Map<List<Term>, Kept> byKey() {
+  Map<List<Term>, CachedPartition> byKey() {
     return byKey;
   }
 
-  Collection<Kept> all() {
+  Collection<CachedPartition> all() {
     return byKey.values();
   }
 
@@ -59,35 +59,35 @@ final class Partitions {
     return null;
   }
 
-  void keep(Kept kept) {
-    if (byKey.putIfAbsent(kept.key, kept) == null) {
-      heldFillNanos.addAndGet(kept.fillNanos);
-      reweigh(kept);
+  void keep(CachedPartition cached) {
+    if (byKey.putIfAbsent(cached.key, cached) == null) {
+      heldFillNanos.addAndGet(cached.fillNanos);
+      reweigh(cached);
     }
   }
 
-  void reweigh(Kept kept) {
-    long bytes = kept.weigh();
-    synchronized (kept) {
-      if (byKey.get(kept.key) == kept) {
-        partitionBytes.addAndGet(bytes - kept.bytes);
-        kept.bytes = bytes;
+  void reweigh(CachedPartition cached) {
+    long bytes = cached.weigh();
+    synchronized (cached) {
+      if (byKey.get(cached.key) == cached) {
+        partitionBytes.addAndGet(bytes - cached.bytes);
+        cached.bytes = bytes;
       }
     }
   }
 
   /** Any thread may. Returns the bytes that it frees. */
-  long drop(Kept kept) {
-    synchronized (kept) {
-      if (!byKey.remove(kept.key, kept)) {
+  long drop(CachedPartition cached) {
+    synchronized (cached) {
+      if (!byKey.remove(cached.key, cached)) {
         return 0;
       }
-      partitionBytes.addAndGet(-kept.bytes);
+      partitionBytes.addAndGet(-cached.bytes);
     }
-    heldFillNanos.addAndGet(-kept.fillNanos);
-    if (kept.hits == 0) {
-      balance.wasted(kept.fillNanos);
+    heldFillNanos.addAndGet(-cached.fillNanos);
+    if (cached.hits == 0) {
+      balance.wasted(cached.fillNanos);
     }
-    return kept.bytes;
+    return cached.bytes;
   }
 }

@@ -3,7 +3,7 @@ package dev.hindsight.views;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Expression;
-import dev.hindsight.algebra.Limit;
+import dev.hindsight.algebra.VariableLimit;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.Magnitude;
 import java.util.HashMap;
@@ -16,12 +16,13 @@ final class Range {
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
   record Limits(
       int slot,
-      List<Limit> limits,
+      List<VariableLimit> limits,
       List<Evaluator> bounds,
       List<Evaluator> conditions,
       int[] parameters) {
     static Limits of(List<Expression> conditions) {
-      List<Limit> limits = conditions.stream().map(it -> requireNonNull(Limit.of(it))).toList();
+      List<VariableLimit> limits =
+          conditions.stream().map(it -> requireNonNull(VariableLimit.of(it))).toList();
       return new Limits(
           limits.getFirst().slot(),
           limits,

@@ -115,7 +115,7 @@ final class RangeTree {
     if (whole != null) {
       sums.mergeAll(whole);
       if (whole.size() > LEAF_SUBGROUPS) {
-        Fiber.breathe();
+        Fiber.maybeYield();
       }
       return;
     }
@@ -153,7 +153,7 @@ final class RangeTree {
         requireNonNull(children[child].subgroups).merge(own, subgroup);
       }
       if (subgroup % 1024 == 1023) {
-        Fiber.breathe();
+        Fiber.maybeYield();
       }
     }
     subgroups = null;

@@ -40,8 +40,8 @@ final class Rewrite {
   private record Size(int rows, long gaps) {}
 
   private final Shape shape;
-  private final Shared shared;
-  private final ChangeLog log;
+  private final ViewContext context;
+  private final RecentChanges log;
   private final Algebra root;
   private final Numbering numbering;
   private final boolean readsClock;
@@ -49,12 +49,17 @@ final class Rewrite {
   private final int firstTable;
   private final Map<Key, View> views = new ConcurrentHashMap<>();
   private final Map<List<@Nullable Size>, DerivedQuery> remainders = new ConcurrentHashMap<>();
-  private final Map<Integer, Rest> rests;
+  private final Map<Integer, Backoff> rests;
 
   /** The {@code rests} are by subquery, and outlast this. */
-  Rewrite(Shape shape, BitSet varying, Shared shared, ChangeLog log, Map<Integer, Rest> rests) {
+  Rewrite(
+      Shape shape,
+      BitSet varying,
+      ViewContext context,
+      RecentChanges log,
+      Map<Integer, Backoff> rests) {
     this.shape = shape;
-    this.shared = shared;
+    this.context = context;
     this.log = log;
     this.rests = rests;
     numbering = new Numbering(shape.slots(), shape.parameters());
@@ -93,7 +98,7 @@ final class Rewrite {
   /** Drops a view. If it is {@code atFault}, its subquery gets no new one for a while. */
   void drop(View view, boolean atFault) {
     if (views.values().remove(view) && atFault) {
-      rests.computeIfAbsent(definitions.indexOf(view.definition()), _ -> new Rest()).begin();
+      rests.computeIfAbsent(definitions.indexOf(view.definition()), _ -> new Backoff()).begin();
     }
   }
 
@@ -120,7 +125,7 @@ final class Rewrite {
     boolean waited = false;
     for (int i = 0; i < definitions.size(); i++) {
       List<List<Term>> keys = definitions.get(i).keys(parameters);
-      View view = viewFor(i, new Runner(shared.engine(), query, parameters), keys, true);
+      View view = viewFor(i, new Runner(context.engine(), query, parameters), keys, true);
       waited |= view != null && view.fills().arrived(query, keys, parameters);
     }
     return waited;
@@ -135,7 +140,7 @@ final class Rewrite {
     long start = Fiber.computingNanos();
     Relabelled relabelled = new Relabelled(sink, new AtomicLong());
     Term[] parameters = parametersOf(query);
-    Runner runner = new Runner(shared.engine(), query, parameters);
+    Runner runner = new Runner(context.engine(), query, parameters);
     Term[] withTables = parameters.clone();
     List<@Nullable Size> sizes = new ArrayList<>(definitions.size());
     try (MemoryAccount.Holding memory = query.congestion().memory(MemoryAccount.PROCESS).open()) {
@@ -156,7 +161,7 @@ final class Rewrite {
       sink.plan(query.shown(Views.PLAN), PlanSource.LEARNED);
       remainders
           .computeIfAbsent(sizes, this::remainder)
-          .run(new Runner(shared.engine(), query, withTables), relabelled);
+          .run(new Runner(context.engine(), query, withTables), relabelled);
       timing.accept(Fiber.computingNanos() - start - relabelled.nanos.get());
       return true;
     }
@@ -189,22 +194,22 @@ final class Rewrite {
     if (view != null && view.has(keys)) {
       return view;
     }
-    if (!shared.isHeavy(runner.like())) {
+    if (!context.isHeavy(runner.like())) {
       return null;
     }
     if (view != null) {
       return view;
     }
-    Rest rest = rests.get(index);
-    if ((rest != null && !rest.isOver())
+    Backoff backoff = rests.get(index);
+    if ((backoff != null && !backoff.isOver())
         || views.size() >= MOST_VIEWS
         || !(key.fixed.isEmpty()
-            || shared
-                .sightings()
+            || context
+                .doorkeeper()
                 .again(31 * key.hashCode() + shape.hashCode() + (arriving ? 1 : 0)))) {
       return null;
     }
-    return views.computeIfAbsent(key, _ -> new View(definitions.get(index), shared, log, runner));
+    return views.computeIfAbsent(key, _ -> new View(definitions.get(index), context, log, runner));
   }
 
   private @Nullable Rows rows(int index, Runner runner) {

@@ -3,7 +3,7 @@ package dev.hindsight.views;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -82,7 +82,7 @@ final class Rewriting {
   }
 
   static boolean isCertain(int slot, Algebra algebra) {
-    return IntStream.of(Outline.certainIn(algebra)).anyMatch(certain -> certain == slot);
+    return IntStream.of(QueryBlocks.certainIn(algebra)).anyMatch(certain -> certain == slot);
   }
 
   /** Whether each of its solutions comes of one solution of its first operand, and of no other. */

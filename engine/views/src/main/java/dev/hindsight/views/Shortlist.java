@@ -2,8 +2,8 @@ package dev.hindsight.views;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
-import dev.hindsight.algebra.Limit;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.VariableLimit;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.Magnitude;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class Shortlist {
         }
       } else if (above.get(at) instanceof Algebra.Filter(_, var conditions)) {
         for (Expression condition : conditions) {
-          Limit limit = Limit.of(condition);
+          VariableLimit limit = VariableLimit.of(condition);
           if (limit != null && columns.containsKey(limit.slot())) {
             having.add(
                 new Having(

@@ -91,7 +91,7 @@ final class ValueColumn implements Column {
     for (int at = 0; at < table.length; at += 2) {
       if (table[at + 1] != 0) {
         fold.add(dictionary.term(table[at] - 1), table[at + 1]);
-        Fiber.breathe();
+        Fiber.maybeYield();
       }
     }
     return fold.result();

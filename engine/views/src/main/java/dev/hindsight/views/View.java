@@ -14,17 +14,17 @@ final class View {
   private final Definition definition;
   private final Balance balance;
   private final Partitions partitions;
-  private final Upkeep upkeep;
+  private final ViewMaintenance maintenance;
   private final Fills fills;
   private volatile long askedAtNanos = System.nanoTime();
 
   /** A view for the graphs, rights and fixed constants of one query. */
-  View(Definition definition, Shared shared, ChangeLog log, Runner first) {
+  View(Definition definition, ViewContext context, RecentChanges log, Runner first) {
     this.definition = definition;
-    balance = new Balance(shared.totals(), shared.settings().firstCreditNanos());
+    balance = new Balance(context.totals(), context.settings().firstCreditNanos());
     partitions = new Partitions(balance);
-    upkeep = new Upkeep(definition, shared, log, first, partitions, balance);
-    fills = new Fills(definition, shared, partitions, upkeep, balance);
+    maintenance = new ViewMaintenance(definition, context, log, first, partitions, balance);
+    fills = new Fills(definition, context, partitions, maintenance, balance);
   }
 
   Definition definition() {
@@ -39,8 +39,8 @@ final class View {
     return partitions;
   }
 
-  Upkeep upkeep() {
-    return upkeep;
+  ViewMaintenance maintenance() {
+    return maintenance;
   }
 
   Fills fills() {
@@ -64,7 +64,7 @@ final class View {
     }
     return filled.suffice()
         ? filled.rows()
-        : upkeep.readAt(
+        : maintenance.readAt(
             query.catalog(),
             keys.getFirst(),
             () -> read(keys, partitions.byKey(), filled.partitions(), query));
@@ -72,19 +72,19 @@ final class View {
 
   private @Nullable Rows read(
       List<List<Term>> keys,
-      Map<List<Term>, Kept> from,
-      Map<List<Term>, Kept> filled,
+      Map<List<Term>, CachedPartition> from,
+      Map<List<Term>, CachedPartition> filled,
       Runner query) {
     long start = Fiber.computingNanos();
-    List<Kept> all = new ArrayList<>(keys.size());
+    List<CachedPartition> all = new ArrayList<>(keys.size());
     for (List<Term> key : keys) {
-      Kept kept = from.get(key);
-      if (kept == null) {
+      CachedPartition cached = from.get(key);
+      if (cached == null) {
         return null;
       }
-      all.add(kept);
+      all.add(cached);
     }
-    Kept first = all.getFirst();
+    CachedPartition first = all.getFirst();
     Rows rows =
         all.size() == 1 && Arrays.equals(first.rowsFor, query.parameters()) ? first.rows : null;
     if (rows == null) {
@@ -93,7 +93,7 @@ final class View {
           definition
               .form()
               .read(
-                  all.stream().map(kept -> kept.partition).toList(),
+                  all.stream().map(cached -> cached.partition).toList(),
                   constants,
                   partitions.dictionary());
       if (all.size() == 1) {
@@ -103,13 +103,13 @@ final class View {
       all.forEach(partitions::reweigh);
     }
     long savedNanos = 0;
-    for (Kept kept : all) {
-      if (kept.partition.isSpent()) {
-        partitions.drop(kept);
-      } else if (rows != null && !filled.containsKey(kept.key)) {
-        kept.hits = Math.max(kept.hits, kept.hits + 1);
-        kept.readAtNanos = askedAtNanos;
-        savedNanos += kept.fillNanos;
+    for (CachedPartition cached : all) {
+      if (cached.partition.isSpent()) {
+        partitions.drop(cached);
+      } else if (rows != null && !filled.containsKey(cached.key)) {
+        cached.hits = Math.max(cached.hits, cached.hits + 1);
+        cached.readAtNanos = askedAtNanos;
+        savedNanos += cached.fillNanos;
       }
     }
     balance.answered(savedNanos, Fiber.computingNanos() - start);

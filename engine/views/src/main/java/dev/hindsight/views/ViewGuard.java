@@ -39,7 +39,7 @@ final class ViewGuard {
   /** Hashes of constants that took longer than the views that lost, whatever was predicted. */
   private final Set<Integer> dear = ConcurrentHashMap.newKeySet();
 
-  private volatile Rest rest = new Rest();
+  private volatile Backoff backoff = new Backoff();
   private volatile long leftOutNanos;
   private long lostNanos;
   private volatile double leftOutMicros;
@@ -53,13 +53,13 @@ final class ViewGuard {
   }
 
   boolean leavesOut(Query query) {
-    return !rest.isOver()
+    return !backoff.isOver()
         && predictedMicros.applyAsDouble(query) <= leftOutMicros
         && !dear.contains(Arrays.hashCode(query.parameters()));
   }
 
   void ranWithoutViews(Query query, long computingNanos) {
-    if (!rest.isOver() && computingNanos > MARGIN * leftOutNanos && dear.size() < MOST_DEAR) {
+    if (!backoff.isOver() && computingNanos > MARGIN * leftOutNanos && dear.size() < MOST_DEAR) {
       dear.add(Arrays.hashCode(query.parameters()));
     }
   }
@@ -90,9 +90,9 @@ final class ViewGuard {
       leftOutMicros = MARGIN * lostMicros;
       leftOutNanos = lostNanos;
       dear.clear();
-      rest.begin();
-    } else if (verdict == PlanComparison.Verdict.HOLDS && rest.isOver()) {
-      rest = new Rest();
+      backoff.begin();
+    } else if (verdict == PlanComparison.Verdict.HOLDS && backoff.isOver()) {
+      backoff = new Backoff();
     }
     if (verdict != PlanComparison.Verdict.UNDECIDED) {
       trial = PlanComparison.forRenewal();

@@ -28,7 +28,7 @@ final class ViewReports {
             "%d runs of its shape were heavy, at %.1f ms each",
             shape.heavyRuns(),
             shape.meanMillis()));
-    report.put("version", view.upkeep().version());
+    report.put("version", view.maintenance().version());
     report.put("partitions", view.partitions().all().size());
     report.put("bytes", view.partitions().bytes());
     report.put("answers", totals.answers.sum());

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.core.Doorkeeper;
 import dev.hindsight.core.MemoryAccount;
-import dev.hindsight.core.Sightings;
 import dev.hindsight.core.Terms;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
@@ -53,12 +53,12 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   private static final long NEVER_USED_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   /** All that is known of one unbroken history. */
-  private record Era(ChangeLog log, Map<String, HeavyShape> shapes) {}
+  private record Era(RecentChanges log, Map<String, HeavyShape> shapes) {}
 
   private record Held(HeavyShape shape, Rewrite rewrite, View view) {}
 
   private final QueryRunner next;
-  private final Shared shared;
+  private final ViewContext context;
   private final LongAdder dropped = new LongAdder();
   private final AtomicBoolean ticking = new AtomicBoolean();
   private volatile @Nullable Era era;
@@ -74,14 +74,14 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
       ToDoubleFunction<Query> predictedMicros,
       ViewSettings settings) {
     this.next = next;
-    shared =
-        new Shared(
+    context =
+        new ViewContext(
             engine,
             settings,
             predictedMicros,
             new Balance.Totals(),
-            new Sightings(),
-            new Haste(),
+            new Doorkeeper(),
+            new PriorityBoost(),
             MemoryAccount.PROCESS.share(settings.limitBytes()),
             new AtomicLong());
     MemoryAccount.PROCESS.include(this);
@@ -97,7 +97,9 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   }
 
   public synchronized void jumped(Catalog to) {
-    era = new Era(new ChangeLog(to, shared.settings().limitBytes() / 8), new ConcurrentHashMap<>());
+    era =
+        new Era(
+            new RecentChanges(to, context.settings().limitBytes() / 8), new ConcurrentHashMap<>());
   }
 
   /** Drops all views, and what it has noticed of shapes. */
@@ -122,7 +124,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
       next.run(query, sink);
     } finally {
       long nanos = Fiber.computingNanos() - start;
-      if (nanos >= shared.settings().heavyNanos() && shared.isHeavy(query)) {
+      if (nanos >= context.settings().heavyNanos() && context.isHeavy(query)) {
         noteHeavy(now, query, nanos);
       }
     }
@@ -143,7 +145,10 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   /** Whether a query is of the kind that gets a view. It says so before this gateway fills any. */
   public boolean wouldKeep(Query query) {
     HeavyShape shape = shapeOf(query);
-    return shape != null && isOpenToViews(query) && shape.isNearlyProven() && shared.isHeavy(query);
+    return shape != null
+        && isOpenToViews(query)
+        && shape.isNearlyProven()
+        && context.isHeavy(query);
   }
 
   private static boolean isOpenToViews(Query query) {
@@ -162,7 +167,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
         && !Subquery.in(query.shape().root(), List.of()).isEmpty()) {
       shape =
           now.shapes.computeIfAbsent(
-              query.shape().id(), _ -> new HeavyShape(query, shared, now.log));
+              query.shape().id(), _ -> new HeavyShape(query, context, now.log));
     }
     if (shape != null) {
       anyKept = true;
@@ -180,7 +185,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     if (rewrite != null && rewrite.isReady(query)) {
       return ANSWER_MICROS;
     }
-    double micros = shared.predictedMicros().applyAsDouble(query);
+    double micros = context.predictedMicros().applyAsDouble(query);
     Era now = era;
     if (micros >= VERY_HEAVY_MICROS && rewrite == null && now != null && isOpenToViews(query)) {
       noteHeavy(now, query, (long) (1000 * micros));
@@ -219,11 +224,11 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
       anyKept = !now.shapes.isEmpty();
       for (Held each : held()) {
         tend(each, time);
-        Fiber.breathe();
+        Fiber.maybeYield();
       }
       now.shapes.values().forEach(shape -> shape.guard().advance(next));
       weigh();
-      shed(bytes - shared.settings().limitBytes());
+      shed(bytes - context.settings().limitBytes());
       MemoryAccount.PROCESS.trimCaches();
       return true;
     } finally {
@@ -240,10 +245,11 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     if (ticks % TICKS_PER_SWEEP == 0) {
       view.partitions().all().stream()
           .filter(
-              kept -> time - kept.readAtNanos > (kept.hits == 0 ? NEVER_USED_NANOS : UNUSED_NANOS))
+              cached ->
+                  time - cached.readAtNanos > (cached.hits == 0 ? NEVER_USED_NANOS : UNUSED_NANOS))
           .forEach(view.partitions()::drop);
     }
-    view.upkeep().keepUp(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+    view.maintenance().keepUp(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
   }
 
   private void drop(Held held, boolean atFault) {
@@ -265,7 +271,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
 
   private void weigh() {
     Era now = era;
-    shared.unweighedBytes().set(0);
+    context.unweighedBytes().set(0);
     bytes =
         (now == null ? 0 : now.log.bytes())
             + held().stream().mapToLong(each -> each.view.partitions().bytes()).sum();
@@ -273,13 +279,13 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
 
   @Override
   public long bytes() {
-    return bytes + shared.unweighedBytes().get();
+    return bytes + context.unweighedBytes().get();
   }
 
   /** The partitions that save least for their size go first. */
   @Override
   public void shed(long excess) {
-    record Candidate(Held held, Kept kept, double worth) {}
+    record Candidate(Held held, CachedPartition cached, double worth) {}
     if (excess <= 0) {
       return;
     }
@@ -291,13 +297,14 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
             each.view
                 .partitions()
                 .all()
-                .forEach(kept -> candidates.add(new Candidate(each, kept, kept.worth(time)))));
+                .forEach(
+                    cached -> candidates.add(new Candidate(each, cached, cached.worth(time)))));
     candidates.sort(Comparator.comparingDouble(Candidate::worth));
     // A little more goes, so that this is not done again at once.
     long left = excess + bytes / 32;
     for (int at = 0; at < candidates.size() && left > 0; at++) {
       View view = candidates.get(at).held.view;
-      left -= view.partitions().drop(candidates.get(at).kept);
+      left -= view.partitions().drop(candidates.get(at).cached);
     }
     all.stream()
         .filter(each -> each.view.partitions().isMostlyUnusedTerms())
@@ -323,7 +330,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   /** By their names in the Prometheus text format. */
   public Map<String, Number> metrics() {
     List<Held> all = held();
-    Map<String, Number> metrics = ViewReports.metrics(shared.totals());
+    Map<String, Number> metrics = ViewReports.metrics(context.totals());
     metrics.put("hindsight_views", all.size());
     metrics.put(
         "hindsight_view_partitions",

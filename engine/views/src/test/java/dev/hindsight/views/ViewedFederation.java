@@ -18,7 +18,7 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
@@ -183,11 +183,11 @@ final class ViewedFederation implements AutoCloseable {
   }
 
   private void runPlainly(Query query, ResultSink sink) {
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
     PreparedPlan plan =
         new PreparedPlan(
-            outline,
-            Optimizer.choose(outline, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
+            blocks,
+            Optimizer.choose(blocks, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
     engine.run(query, plan, Double.POSITIVE_INFINITY, sink);
   }
 

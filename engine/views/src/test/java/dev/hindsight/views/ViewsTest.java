@@ -19,9 +19,9 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
+import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.CpuAccount;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.Share;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -89,7 +89,7 @@ final class ViewsTest {
   @Test
   void aStoreThatIsDroppedOrAddedChangesOnlyTheViewsThatMayReadIt() {
     Catalog before = federation.stores.catalog();
-    ChangeLog log = new ChangeLog(before, 1 << 20);
+    RecentChanges log = new RecentChanges(before, 1 << 20);
     for (LayoutChange step :
         List.of(
             new LayoutChange.DropStore("s1"),
@@ -98,7 +98,7 @@ final class ViewsTest {
       log.add(step, after, true);
 
       assertEquals(List.of(), log.between(before.version(), after.version(), 1));
-      ChangeLog.Commit seen = log.between(before.version(), after.version(), 2).getFirst();
+      RecentChanges.Commit seen = log.between(before.version(), after.version(), 2).getFirst();
       assertNull(seen.quads());
       assertTrue(seen.mayChange(iri("drug")));
       before = after;
@@ -684,7 +684,7 @@ final class ViewsTest {
     return Fiber.start(
         federation.stores.loops().next(),
         () -> {
-          Fiber.join(new Share(client));
+          Fiber.join(new ClientShare(client));
           return work.get();
         });
   }

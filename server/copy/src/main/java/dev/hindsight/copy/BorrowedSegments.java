@@ -50,7 +50,7 @@ final class BorrowedSegments implements AutoCloseable {
     return ReplicaClient.onSome(
         shard,
         node -> {
-          PatientCalls calls = new PatientCalls(network, node, Service.SEGMENTS, checkCancelled);
+          RetryingCalls calls = new RetryingCalls(network, node, Service.SEGMENTS, checkCancelled);
           SegmentService.Offer offer =
               SegmentService.Offer.decode(new Decoder(calls.once(request)));
           Loan loan = new Loan(node, offer);

@@ -95,8 +95,8 @@ final class Copy {
   }
 
   private void reviewCoverage() {
-    coverage = Holdings.of(scope, lags);
-    shown = coverage instanceof Holdings holdings ? ~holdings.wholly() : -1L;
+    coverage = AppliedScope.of(scope, lags);
+    shown = coverage instanceof AppliedScope appliedScope ? ~appliedScope.wholly() : -1L;
   }
 
   ServingCopy.State at(long version) {

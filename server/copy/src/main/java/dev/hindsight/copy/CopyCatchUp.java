@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.compact.table.Load;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.replica.Commit;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
@@ -48,13 +48,13 @@ final class CopyCatchUp {
   private static final Duration REST_WITH_NO_ROOM = Duration.ofSeconds(15);
 
   private final Copy copy;
-  private final Base base;
+  private final CopyBuilder builder;
   private final ReplicaClient replicas;
   private final Executor threads;
 
-  CopyCatchUp(Copy copy, Base base, ReplicaClient replicas, Executor threads) {
+  CopyCatchUp(Copy copy, CopyBuilder builder, ReplicaClient replicas, Executor threads) {
     this.copy = copy;
-    this.base = base;
+    this.builder = builder;
     this.replicas = replicas;
     this.threads = threads;
   }
@@ -71,12 +71,12 @@ final class CopyCatchUp {
     long restNanos = 0;
     try {
       if (copy.position(store) == null) {
-        base.fetch(store);
+        builder.fetch(store);
       }
       drain(store);
       return;
     } catch (NoRoom _) {
-      restNanos = Clock.realNanos(REST_WITH_NO_ROOM);
+      restNanos = ScaledTime.realNanos(REST_WITH_NO_ROOM);
     } catch (RuntimeException thrown) {
       HindsightException failure = HindsightException.of(thrown);
       LOG.debug("The copy of store {} stays behind for now: {}", store, failure.getMessage());
@@ -115,7 +115,7 @@ final class CopyCatchUp {
         long last = position.lastCommit(each.getKey());
         if (last < through.lastCommit(each.getKey().id())) {
           if (each.getValue().isEmpty()) {
-            each.getValue().addAll(commitsAfter(each.getKey(), through.history().name(), last));
+            each.getValue().addAll(commitsAfter(each.getKey(), through.timeline().name(), last));
           }
           next = Math.min(next, each.getValue().getFirst().link().version());
         }
@@ -162,7 +162,7 @@ final class CopyCatchUp {
    */
   private void apply(int store, Lag.Known commit) {
     CopyScope current = copy.current(store);
-    ShardChange quads = Copy.quadsOf(commit.batches(), base.lacking(store, current));
+    ShardChange quads = Copy.quadsOf(commit.batches(), builder.lacking(store, current));
     if (!quads.clearedGraphs().isEmpty() && current != null) {
       // A clear acts on all predicates, so all must take the commits after it again.
       copy.stall(store);
@@ -200,7 +200,7 @@ final class CopyCatchUp {
     }
     for (int fetch = 1; ; fetch++) {
       try {
-        return base.stage(batches, base.lacking(store, current));
+        return builder.stage(batches, builder.lacking(store, current));
       } catch (HindsightException failure) {
         copy.checkOpen();
         if (fetch == MOST_FETCHES) {

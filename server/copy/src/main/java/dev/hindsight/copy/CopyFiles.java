@@ -6,8 +6,8 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.memory.Image;
 import dev.hindsight.compact.memory.ImageFiles;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.ScaledTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,21 +67,23 @@ final class CopyFiles {
    * many free bytes of disk are too few.
    */
   synchronized void save(long free) throws IOException {
-    dueNanos = System.nanoTime() + Clock.realNanos(LEAST_PAUSE);
+    dueNanos = System.nanoTime() + ScaledTime.realNanos(LEAST_PAUSE);
     Catalog heard = copy.heard();
     String origin = requireNonNullElse(heard.origin(), "");
     long changesBefore = changes.get();
     if (changesBefore == changesSaved && saved != null && saved.version() >= heard.version()) {
       return;
     }
-    Arrival whole = capture(copy.scope());
+    IncomingImage whole = capture(copy.scope());
     if (whole != null) {
       try (Image image = whole.image) {
         if (changes.get() != changesSaved) {
-          Bookmark.erase(copy.folder);
+          CopyManifest.erase(copy.folder);
         }
         write(
-            image, new Bookmark(whole.scope, origin, whole.position, heard.history().era()), free);
+            image,
+            new CopyManifest(whole.scope, origin, whole.position, heard.timeline().era()),
+            free);
         changesSaved = changesBefore;
         if (copy.hasEnded()) {
           erase();
@@ -93,7 +95,7 @@ final class CopyFiles {
     }
   }
 
-  private void write(Image image, Bookmark next, long free) throws IOException {
+  private void write(Image image, CopyManifest next, long free) throws IOException {
     Path data = Folders.create(copy.folder).resolve(DATA);
     long unsaved = ImageFiles.unsavedBytes(image, data);
     // A replica may share the disk, and would refuse writes if a copy filled it.
@@ -114,12 +116,12 @@ final class CopyFiles {
     boolean isFirst = saved == null && !lacksDisk;
     saved = lacksDisk ? null : next.position();
     Duration pause = LEAST_PAUSE.plusSeconds(isFirst ? 0 : unsaved / BYTES_PER_SECOND);
-    dueNanos = System.nanoTime() + Clock.realNanos(pause);
+    dueNanos = System.nanoTime() + ScaledTime.realNanos(pause);
   }
 
   private void erase() throws IOException {
     saved = null;
-    Bookmark.erase(copy.folder);
+    CopyManifest.erase(copy.folder);
     Folders.delete(copy.folder);
   }
 
@@ -141,7 +143,7 @@ final class CopyFiles {
    * The copy's image, for the caller to close. Null if some store lags, or its scope is another or
    * is changing.
    */
-  @Nullable Arrival capture(CopyScope scope) {
+  @Nullable IncomingImage capture(CopyScope scope) {
     if (!changing.readLock().tryLock()) {
       return null;
     }
@@ -152,7 +154,7 @@ final class CopyFiles {
         return null;
       }
       Image image = tables.image();
-      return new Arrival(scope, position, image, image.bytes());
+      return new IncomingImage(scope, position, image, image.bytes());
     } finally {
       changing.readLock().unlock();
     }

@@ -20,16 +20,17 @@ import java.util.concurrent.TimeUnit;
 final class CopyRequests implements Network.Handler {
   private final LedgerClient ledger;
   private final HeldCopies held;
-  private final Upkeep upkeep;
-  private final Lending lending;
+  private final CopyMaintenance maintenance;
+  private final CopyLender copyLender;
   private final Executor threads;
 
-  CopyRequests(LedgerClient ledger, HeldCopies held, Upkeep upkeep, Executor threads) {
+  CopyRequests(
+      LedgerClient ledger, HeldCopies held, CopyMaintenance maintenance, Executor threads) {
     this.ledger = ledger;
     this.held = held;
-    this.upkeep = upkeep;
+    this.maintenance = maintenance;
     this.threads = threads;
-    lending = upkeep.lending;
+    copyLender = maintenance.copyLender;
   }
 
   @Override
@@ -37,9 +38,9 @@ final class CopyRequests implements Network.Handler {
     Decoder in = new Decoder(request);
     return switch (in.natural()) {
       case LentImage.READ ->
-          BlockingWork.call(threads, () -> lending.read(LentImage.Chunk.decode(in)));
-      case LentImage.RETURN -> BlockingWork.call(threads, () -> lending.takeBack(in.fixed()));
-      case Lending.BORROW ->
+          BlockingWork.call(threads, () -> copyLender.read(LentImage.Chunk.decode(in)));
+      case LentImage.RETURN -> BlockingWork.call(threads, () -> copyLender.takeBack(in.fixed()));
+      case CopyLender.BORROW ->
           BlockingWork.call(threads, () -> lend(CopyScope.decode(in), in.fixed()));
       case LoadNotices.EXPECT ->
           expect(ShardBatch.decode(in.bytes()))
@@ -51,26 +52,28 @@ final class CopyRequests implements Network.Handler {
 
   /** A request for the copy counts as a query, so that a builder with no clients builds too. */
   private byte[] lend(CopyScope scope, long mostWornBytes) {
-    upkeep.asked();
-    byte[] passed = lending.passOn(scope);
+    maintenance.asked();
+    byte[] passed = copyLender.passOn(scope);
     if (passed != null) {
       return passed;
     }
-    if (upkeep.isBuilding(scope)) {
-      return Lending.Answer.LATER.encode().toBytes();
+    if (maintenance.isBuilding(scope)) {
+      return CopyLender.Answer.LATER.encode().toBytes();
     }
     Catalog catalog = Fiber.await(ledger.snapshot());
     Kept serving = held.current();
     if (serving != null && serving.copy().scope().equals(scope) && !serving.copy().hasEnded()) {
       Copy own = serving.copy();
       if (requireNonNull(own.tables()).wornBytes() <= mostWornBytes) {
-        return lending.lend(own, scope);
+        return copyLender.lend(own, scope);
       }
-      return (upkeep.isWorn(own) ? Lending.Answer.LATER : Lending.Answer.NO).encode().toBytes();
+      return (maintenance.isWorn(own) ? CopyLender.Answer.LATER : CopyLender.Answer.NO)
+          .encode()
+          .toBytes();
     }
     // The borrower may have heard of a new placement before this gateway's next review.
-    boolean coming = upkeep.willBuild(scope, catalog);
-    return (coming ? Lending.Answer.LATER : Lending.Answer.NO).encode().toBytes();
+    boolean coming = maintenance.willBuild(scope, catalog);
+    return (coming ? CopyLender.Answer.LATER : CopyLender.Answer.NO).encode().toBytes();
   }
 
   /**
@@ -80,8 +83,8 @@ final class CopyRequests implements Network.Handler {
   private CompletableFuture<?> expect(List<ShardBatch> load) {
     Kept current = held.current();
     if (current == null
-        || (!upkeep.isWanted()
-            && (current.copy().lagging() != 0 || upkeep.isWorn(current.copy())))) {
+        || (!maintenance.isWanted()
+            && (current.copy().lagging() != 0 || maintenance.isWorn(current.copy())))) {
       return CompletableFuture.completedFuture(null);
     }
     // Its shards may be newer than all that this gateway has heard of.
@@ -107,7 +110,8 @@ final class CopyRequests implements Network.Handler {
                     () ->
                         BlockingWork.call(
                             threads,
-                            () -> serving.base().stage(own, it -> scope.holds(store.id(), it)))));
+                            () ->
+                                serving.builder().stage(own, it -> scope.holds(store.id(), it)))));
       }
     }
     return CompletableFuture.allOf(waits.toArray(CompletableFuture[]::new));

@@ -18,11 +18,11 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The copy that is in service, its successor, and the memory that they share. For any thread. */
-final class HeldCopies implements CommitListener, Room {
+final class HeldCopies implements CommitListener, CopyMemoryPool {
   private static final long RELEASE_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** A copy, and what works on it. */
-  record Kept(Copy copy, Base base, CopyCatchUp catchUp, Rescoping rescoping) {}
+  record Kept(Copy copy, CopyBuilder builder, CopyCatchUp catchUp, Rescoping rescoping) {}
 
   private final long limitBytes;
   private final Sizes sizes = new Sizes();

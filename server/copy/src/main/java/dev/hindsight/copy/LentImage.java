@@ -12,7 +12,7 @@ import java.util.Deque;
 import java.util.function.Supplier;
 
 /** Reads the image that another gateway has lent. Methods block. */
-record LentImage(PatientCalls lender, long loan) implements AutoCloseable {
+record LentImage(RetryingCalls lender, long loan) implements AutoCloseable {
   /** The first number of a request for a {@link Chunk}. */
   static final int READ = 0;
 
@@ -39,7 +39,7 @@ record LentImage(PatientCalls lender, long loan) implements AutoCloseable {
       return Math.clamp(image.bytes() - offset, 0, CHUNK_BYTES);
     }
 
-    byte[] replyFrom(Arrival source) {
+    byte[] replyFrom(IncomingImage source) {
       int length = lengthIn(source.image);
       source.await(Math.min(source.image.bytes(), offset + length));
       byte[] reply = new byte[length + Integer.BYTES];
@@ -59,7 +59,7 @@ record LentImage(PatientCalls lender, long loan) implements AutoCloseable {
 
   private record Asked(Chunk chunk, Supplier<byte[]> reply) {}
 
-  void download(Arrival into) {
+  void download(IncomingImage into) {
     into.fill(new Window(into.image)::take);
   }
 

@@ -16,14 +16,14 @@ final class PeerCopies {
   private static final long ANSWER_MILLIS = 5_000;
 
   private final Network network;
-  private final Lending lending;
+  private final CopyLender copyLender;
   private final Copy copy;
   private final long mostWornBytes;
   private @Nullable Position reached;
 
-  PeerCopies(Network network, Lending lending, Copy copy, long mostWornBytes) {
+  PeerCopies(Network network, CopyLender copyLender, Copy copy, long mostWornBytes) {
     this.network = network;
-    this.lending = lending;
+    this.copyLender = copyLender;
     this.copy = copy;
     this.mostWornBytes = mostWornBytes;
   }
@@ -35,7 +35,7 @@ final class PeerCopies {
    * @param makeRoom hears how many bytes are about to come
    */
   @Nullable Position borrow(List<String> holders, long expectedBytes, LongConsumer makeRoom) {
-    new Borrowing(
+    new LenderChoice(
             network.self(),
             holders,
             expectedBytes,
@@ -45,23 +45,23 @@ final class PeerCopies {
     return reached;
   }
 
-  private Lending.Answer takeFrom(String node, LongConsumer makeRoom) {
+  private CopyLender.Answer takeFrom(String node, LongConsumer makeRoom) {
     byte[] request =
-        copy.scope().encode(new Encoder().number(Lending.BORROW)).fixed(mostWornBytes).toBytes();
+        copy.scope().encode(new Encoder().number(CopyLender.BORROW)).fixed(mostWornBytes).toBytes();
     Decoder in = new Decoder(Fiber.await(network.call(node, Service.COPY, request, ANSWER_MILLIS)));
-    Lending.Answer answer = in.oneOf(Lending.Answer.values());
-    if (answer == Lending.Answer.YES) {
+    CopyLender.Answer answer = in.oneOf(CopyLender.Answer.values());
+    if (answer == CopyLender.Answer.YES) {
       Position position = Position.decode(in);
-      PatientCalls lender = new PatientCalls(network, node, Service.COPY, copy::checkOpen);
+      RetryingCalls lender = new RetryingCalls(network, node, Service.COPY, copy::checkOpen);
       try (LentImage lent = new LentImage(lender, in.fixed());
           Image image = Image.blank(in)) {
         makeRoom.accept(image.bytes());
-        Arrival arrival = new Arrival(copy.scope(), position, image, 0);
-        lending.begin(arrival);
-        lent.download(arrival);
+        IncomingImage incomingImage = new IncomingImage(copy.scope(), position, image, 0);
+        copyLender.begin(incomingImage);
+        lent.download(incomingImage);
         copy.open(CompactStore.open(image));
       } catch (RuntimeException failure) {
-        lending.end();
+        copyLender.end();
         throw failure;
       }
       reached = position;

@@ -22,7 +22,7 @@ record Position(long version, long[] lastCommits) {
   /** Whether a catalog can come after this point, with no forced start or dropped store between. */
   boolean leadsTo(Catalog later) {
     return later.version() >= version
-        && later.history().ancestry().firstVersion() <= version
+        && later.timeline().ancestry().firstVersion() <= version
         && later.layout().shards().size() >= lastCommits.length
         && later.layout().shards().stream()
             .noneMatch(shard -> shard.isDropped() && later.lastCommit(shard.id()) > version)

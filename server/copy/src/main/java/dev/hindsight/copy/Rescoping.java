@@ -13,11 +13,11 @@ import java.util.OptionalLong;
  */
 final class Rescoping {
   private final Copy copy;
-  private final Room room;
+  private final CopyMemoryPool pool;
 
-  Rescoping(Copy copy, Room room) {
+  Rescoping(Copy copy, CopyMemoryPool pool) {
     this.copy = copy;
-    this.room = room;
+    this.pool = pool;
   }
 
   /**
@@ -27,14 +27,14 @@ final class Rescoping {
    */
   boolean isWorthIt(ScopeAssigner.Assignment share, Catalog catalog) {
     CopyScope target = share.scope();
-    long kept = room.sizes().bytes(catalog, copy.scope().common(target));
-    long added = Math.max(0, room.sizes().bytes(catalog, target) - kept);
+    long kept = pool.sizes().bytes(catalog, copy.scope().common(target));
+    long added = Math.max(0, pool.sizes().bytes(catalog, target) - kept);
     long dropped =
         requireNonNull(copy.tables()).bytesByPredicate().entrySet().stream()
             .filter(each -> target.stores(each.getKey()) == 0)
             .mapToLong(Map.Entry::getValue)
             .sum();
-    return copy.bytes() - dropped + added <= room.limitBytes()
+    return copy.bytes() - dropped + added <= pool.limitBytes()
         && (share.holders().size() <= 2 || added <= kept);
   }
 
@@ -47,9 +47,9 @@ final class Rescoping {
       }
     } else if (target.contains(copy.scope())
         || copy.bytes()
-                + room.sizes().bytes(catalog, both)
-                - room.sizes().bytes(catalog, copy.scope())
-            <= room.limitBytes()) {
+                + pool.sizes().bytes(catalog, both)
+                - pool.sizes().bytes(catalog, copy.scope())
+            <= pool.limitBytes()) {
       change(both);
     } else {
       change(copy.scope().common(target));
@@ -77,7 +77,7 @@ final class Rescoping {
    * long as they take.
    */
   private void awaitRoom() {
-    while (!new RewriteThrottle(requireNonNull(copy.tables()), room).awaitRoom()) {
+    while (!new RewriteThrottle(requireNonNull(copy.tables()), pool).awaitRoom()) {
       copy.checkOpen();
       Fiber.sleepNanos(Copy.HANDOVER_NANOS);
     }

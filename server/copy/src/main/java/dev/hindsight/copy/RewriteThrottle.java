@@ -16,20 +16,20 @@ final class RewriteThrottle {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final CompactStore tables;
-  private final Room room;
+  private final CopyMemoryPool pool;
   private final Readers readers;
   private final int threads;
   private boolean countsReaders;
   private long waitedNanos;
   private boolean refused;
 
-  RewriteThrottle(CompactStore tables, Room room) {
-    this(tables, room, 1);
+  RewriteThrottle(CompactStore tables, CopyMemoryPool pool) {
+    this(tables, pool, 1);
   }
 
-  RewriteThrottle(CompactStore tables, Room room, int threads) {
+  RewriteThrottle(CompactStore tables, CopyMemoryPool pool, int threads) {
     this.tables = tables;
-    this.room = room;
+    this.pool = pool;
     this.threads = threads;
     readers = tables.readers();
   }
@@ -53,7 +53,7 @@ final class RewriteThrottle {
   /** Each thread may begin a chunk, which may grow, and one more may be being folded. */
   private boolean isTight() {
     long nextBytes = (threads + 1) * readers.largestChunkBytes();
-    return tables.withoutRewritten(room::usedBytes) + nextBytes > room.peakBytes();
+    return tables.withoutRewritten(pool::usedBytes) + nextBytes > pool.peakBytes();
   }
 
   private long heldNanos() {
@@ -74,7 +74,7 @@ final class RewriteThrottle {
    * had ended.
    */
   void requireRoom() {
-    if (!awaitRoom() || tables.withoutReplaced(room::usedBytes) > room.peakBytes()) {
+    if (!awaitRoom() || tables.withoutReplaced(pool::usedBytes) > pool.peakBytes()) {
       throw new NoRoom();
     }
   }

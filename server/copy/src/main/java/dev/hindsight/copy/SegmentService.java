@@ -96,7 +96,7 @@ public final class SegmentService implements AutoCloseable {
   /** Asks for a shard as of a catalog's version. */
   static byte[] request(Catalog catalog, Shard shard) {
     Encoder out = new Encoder().number(LEND_SHARD).number(shard.id());
-    out.number(catalog.history().name()).number(catalog.version());
+    out.number(catalog.timeline().name()).number(catalog.version());
     return out.number(catalog.lastCommit(shard.id())).toBytes();
   }
 

@@ -39,7 +39,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
 
   private final ExecutorService threads = BlockingWork.threads("copy");
   private final HeldCopies held;
-  private final Upkeep upkeep;
+  private final CopyMaintenance maintenance;
   private final LoadNotices notices;
 
   private ServingCopies(
@@ -50,7 +50,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
       ScopeAssigner placement,
       Path folder) {
     held = new HeldCopies(settings.limitBytes());
-    upkeep = new Upkeep(network, ledger, settings, placement, folder, held, threads);
+    maintenance = new CopyMaintenance(network, ledger, settings, placement, folder, held, threads);
     notices = new LoadNotices(network, gateways, settings);
   }
 
@@ -73,10 +73,10 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
       ShardStore.leaveSpareMemory();
     }
     network.serve(
-        Service.COPY, new CopyRequests(ledger, copies.held, copies.upkeep, copies.threads));
+        Service.COPY, new CopyRequests(ledger, copies.held, copies.maintenance, copies.threads));
     ledger.listen(new BarredCopies(copies.held, settings));
     ledger.listen(copies.held);
-    copies.upkeep.start();
+    copies.maintenance.start();
     return copies;
   }
 
@@ -87,7 +87,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
 
   /** Whether queries have come lately. */
   boolean isWanted() {
-    return upkeep.isWanted();
+    return maintenance.isWanted();
   }
 
   public Sizes sizes() {
@@ -106,33 +106,33 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
         serving == null ? CopyScope.NOTHING : serving.copy().served(),
         serving == null ? 0 : serving.copy().bytes(),
         serving == null ? 0 : serving.copy().lagging(),
-        upkeep.coming(),
-        upkeep.outgrown(),
-        upkeep.reason(),
+        maintenance.coming(),
+        maintenance.outgrown(),
+        maintenance.reason(),
         held.builds());
   }
 
   @Override
   public State at(Catalog catalog) {
-    upkeep.asked();
+    maintenance.asked();
     Kept serving = held.current();
     return serving == null ? State.NONE : serving.copy().at(catalog.version());
   }
 
   @Override
   public boolean isBuilt() {
-    upkeep.asked();
+    maintenance.asked();
     return held.current() != null;
   }
 
   @Override
   public void close() {
-    upkeep.close();
+    maintenance.close();
     List<Kept> open = held.all();
     open.forEach(kept -> kept.copy().end("the gateway is stopping"));
     tablesOf(open).forEach(tables -> tables.text().indexes().stop());
     threads.close();
-    upkeep.lending.close();
+    maintenance.copyLender.close();
     tablesOf(open).forEach(CompactStore::close);
   }
 

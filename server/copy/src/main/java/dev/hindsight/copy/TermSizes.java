@@ -57,7 +57,7 @@ public record TermSizes(double subject, double object) {
             .toList();
     Shard shard = any(catalog.layout().shardsOf(store));
     Encoder request = new Encoder().number(REQUEST).number(shard.id());
-    request.number(catalog.history().name()).number(catalog.version());
+    request.number(catalog.timeline().name()).number(catalog.version());
     request.number(catalog.lastCommit(shard.id())).list(predicates, Encoder::term);
     return network
         .call(any(shard.nodes()), Service.SEGMENTS, request.toBytes(), ANSWER_MILLIS)

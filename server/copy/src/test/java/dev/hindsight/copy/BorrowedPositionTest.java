@@ -5,9 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.ledger.LedgerClient;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -37,7 +37,8 @@ class BorrowedPositionTest {
     CopyScope scope = CopyScope.whole(3);
 
     Copy copy = new Copy(scope, folder, now, () -> {});
-    new Base(copy, null, ledger, new HeldCopies(1), Runnable::run).resumeFrom(Position.of(LENT));
+    new CopyBuilder(copy, null, ledger, new HeldCopies(1), Runnable::run)
+        .resumeFrom(Position.of(LENT));
     return copy.hasEnded();
   }
 
@@ -53,7 +54,7 @@ class BorrowedPositionTest {
 
   @Test
   void norAfterAForcedStart() {
-    History forced = new History(new Ancestry(7, 1_000_000_000, List.of(0L)), List.of());
+    Timeline forced = new Timeline(new Ancestry(7, 1_000_000_000, List.of(0L)), List.of());
     assertTrue(endsIfBorrowedAt(LENT.with(forced).skippedTo(1_000_000_000, Map.of(0, 0L, 1, 0L))));
   }
 }

@@ -28,7 +28,7 @@ class RewriteThrottleTest {
   /** Terms are packed 2 MiB at a time, and read a quarter of a MiB ahead. */
   private static final long STEP_BYTES = 9 << 18;
 
-  private static class FullRoom implements Room {
+  private static class FullRoom implements CopyMemoryPool {
     int looks;
 
     @Override
@@ -109,7 +109,7 @@ class RewriteThrottleTest {
         parts.add(new Part(0, QuadSource.open(file), false));
       }
       LongAccumulator most = new LongAccumulator(Math::max, 0);
-      Room room =
+      CopyMemoryPool pool =
           new FullRoom() {
             @Override
             public long usedBytes() {
@@ -122,7 +122,7 @@ class RewriteThrottleTest {
               return limit;
             }
           };
-      Workers workers = new Workers(1, new RewriteThrottle(tables, room)::requireRoom);
+      Workers workers = new Workers(1, new RewriteThrottle(tables, pool)::requireRoom);
       assertThrows(NoRoom.class, () -> tables.stage(parts, workers));
       return most.get();
     } finally {

@@ -885,7 +885,7 @@ class ServingCopiesTest {
       tables.apply(0, ShardChange.of(List.of(), List.of(), unique(P)), null);
       copy.open(tables);
       copy.files.save(Long.MAX_VALUE);
-      assertNotNull(Bookmark.read(copy.folder));
+      assertNotNull(CopyManifest.read(copy.folder));
       long bytes = CopyFiles.bytesIn(copy.folder);
       for (long free : new long[] {bytes / 2, bytes / 2 * 3}) {
         copy.files.outdate(() -> {});
@@ -893,7 +893,7 @@ class ServingCopiesTest {
         assertFalse(Files.exists(copy.folder));
       }
       copy.files.save(3 * bytes);
-      assertNotNull(Bookmark.read(copy.folder));
+      assertNotNull(CopyManifest.read(copy.folder));
     }
   }
 }

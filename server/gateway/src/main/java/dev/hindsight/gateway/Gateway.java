@@ -9,10 +9,10 @@ import dev.hindsight.copy.ServingCopies;
 import dev.hindsight.copy.placement.Demands;
 import dev.hindsight.copy.placement.Membership;
 import dev.hindsight.copy.placement.Reporter;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.gateway.access.AccessNews;
+import dev.hindsight.core.ScaledTime;
+import dev.hindsight.gateway.access.AccessChangeFeed;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.admission.Admission;
@@ -36,8 +36,8 @@ import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.gateway.outbound.RemoteEndpoints;
 import dev.hindsight.gateway.routes.ClusterShapes;
 import dev.hindsight.gateway.routes.CopyRoutes;
-import dev.hindsight.gateway.routes.Fleet;
 import dev.hindsight.gateway.routes.Metrics;
+import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.gateway.routes.Probes;
 import dev.hindsight.gateway.routes.Readiness;
 import dev.hindsight.gateway.routes.ReplicaCensus;
@@ -117,7 +117,7 @@ public final class Gateway implements AutoCloseable {
       LedgerClient ledger,
       List<String> planners,
       List<String> gateways,
-      Fleet fleet) {
+      NodeDirectory nodeDirectory) {
     this.ledger = ledger;
     InetSocketAddress address = checkedAddress(settings);
     certificate = settings.https() == null ? null : new CertificateWatch(settings.https());
@@ -144,7 +144,7 @@ public final class Gateway implements AutoCloseable {
                   ? CompletableFuture.completedFuture(false)
                   : ReplicaCensus.isDown(network, known.layout(), store);
             });
-    Readiness readiness = new Readiness(network, ledger, fleet);
+    Readiness readiness = new Readiness(network, ledger, nodeDirectory);
     Demands demands = new Demands();
     Membership membership = new Membership(network.self(), gateways, settings.copies(), demands);
     copies =
@@ -171,8 +171,8 @@ public final class Gateway implements AutoCloseable {
             settings.rootTokenHash(),
             policies,
             requireNonNull(settings.auditFile().getParent()));
-    AccessNews news =
-        new AccessNews(
+    AccessChangeFeed news =
+        new AccessChangeFeed(
             network,
             gateways,
             ledger,
@@ -211,7 +211,7 @@ public final class Gateway implements AutoCloseable {
             parsers,
             settings.scratch());
     audit = new AuditLog(settings.auditFile());
-    probes = new Probes(backend, readiness, fleet, network.self());
+    probes = new Probes(backend, readiness, nodeDirectory, network.self());
     Reporter reporter = new Reporter(ledger, copies, settings.copies(), demands, served::all);
     network.serve(
         Service.PLACEMENT,
@@ -275,13 +275,13 @@ public final class Gateway implements AutoCloseable {
       stopParts();
       throw cannotListen;
     }
-    chores.scheduleWithFixedDelay(news::ask, 0, AccessNews.ASK_SECONDS, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(news::ask, 0, AccessChangeFeed.ASK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         callers::keepSignOnKeysFresh, KEY_CHECK_SECONDS, KEY_CHECK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         () -> SnapshotKeeper.remind(network, running),
-        Clock.realNanos(SnapshotKeeper.ROUND),
-        Clock.realNanos(SnapshotKeeper.ROUND),
+        ScaledTime.realNanos(SnapshotKeeper.ROUND),
+        ScaledTime.realNanos(SnapshotKeeper.ROUND),
         TimeUnit.NANOSECONDS);
     chores.scheduleWithFixedDelay(
         () -> server.balancers().probe(ledger::snapshot),
@@ -321,9 +321,9 @@ public final class Gateway implements AutoCloseable {
       LedgerClient ledger,
       List<String> planners,
       List<String> gateways,
-      Fleet fleet) {
-    WarmUp.run(network);
-    return new Gateway(settings, network, ledger, planners, gateways, fleet);
+      NodeDirectory nodeDirectory) {
+    EngineWarmup.run(network);
+    return new Gateway(settings, network, ledger, planners, gateways, nodeDirectory);
   }
 
   private static void keepCurrent(

@@ -4,7 +4,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Release;
-import dev.hindsight.gateway.routes.Fleet;
+import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.relay.SharedAnswer;
@@ -70,7 +70,7 @@ final class HealthRelay implements Network.Handler {
   }
 
   /** The nodes that gateways depend on, or nothing if no relay says. */
-  static CompletableFuture<Optional<List<Fleet.Member>>> nodes(
+  static CompletableFuture<Optional<List<NodeDirectory.Member>>> nodes(
       Network network, List<String> relays) {
     return ask(network, relays, Question.NODES)
         .thenApply(reply -> reply.map(HealthRelay::decodeAll));
@@ -118,7 +118,7 @@ final class HealthRelay implements Network.Handler {
     return any;
   }
 
-  private byte[] encodeAll(List<Fleet.Member> members) {
+  private byte[] encodeAll(List<NodeDirectory.Member> members) {
     Encoder out = new Encoder().list(members, HealthRelay::encode);
     if (network.level() >= Release.THIRD_LEVEL) {
       members.forEach(member -> out.number(member.historyPercent()));
@@ -126,21 +126,21 @@ final class HealthRelay implements Network.Handler {
     return out.toBytes();
   }
 
-  private static List<Fleet.Member> decodeAll(Decoder in) {
+  private static List<NodeDirectory.Member> decodeAll(Decoder in) {
     return in.list(HealthRelay::decode).stream()
         .map(member -> in.hasMore() ? member.withHistoryPercent(in.natural()) : member)
         .toList();
   }
 
-  private static void encode(Encoder out, Fleet.Member member) {
+  private static void encode(Encoder out, NodeDirectory.Member member) {
     out.string(member.name()).list(member.roles(), Encoder::string);
     out.bool(member.answers()).bool(member.ready()).bool(member.votesInLedger());
     out.number(member.diskFreeBytes()).number(member.diskBytes());
     out.number(member.certificateEndSecond());
   }
 
-  private static Fleet.Member decode(Decoder in) {
-    return new Fleet.Member(
+  private static NodeDirectory.Member decode(Decoder in) {
+    return new NodeDirectory.Member(
         in.string(),
         in.list(Decoder::string),
         in.bool(),

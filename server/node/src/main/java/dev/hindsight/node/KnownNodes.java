@@ -2,7 +2,7 @@ package dev.hindsight.node;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.gateway.routes.Fleet;
+import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.member.Member;
@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record KnownNodes(
     ClusterConfig config, String self, List<String> relays, Network network, LedgerClient ledger)
-    implements Fleet {
+    implements NodeDirectory {
   private static final long TIMEOUT_MILLIS = 1000;
 
   @Override

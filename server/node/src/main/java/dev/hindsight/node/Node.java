@@ -177,15 +177,15 @@ public final class Node {
       Gateway started =
           startGateway(folder.of(Role.GATEWAY), data.resolve(AUDIT_FILE), network, ledger);
       if (venue != Venue.STAGE) {
-        Warming warming =
+        WarmupRunner warmupRunner =
             keep(
-                Warming.start(
+                WarmupRunner.start(
                     started,
                     ledger,
                     data.resolve(STAGE_FOLDER),
                     venue == Venue.OWN_MACHINE,
                     config.nodes().size()));
-        waits.add(warming::waits);
+        waits.add(warmupRunner::waits);
       }
     }
     Optional<Instant> certificatesEnd =

@@ -7,7 +7,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.gateway.routes.Fleet;
+import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.node.config.Role;
@@ -83,7 +83,9 @@ final class HealthRelayTest {
       Layout later = LAYOUT.with(new LayoutChange.AddStore("t", List.of(List.of("up"))));
       assertEquals(Optional.empty(), HealthRelay.replicas(gateway, RELAYS, later).join());
       assertEquals(
-          List.of(new Fleet.Member("down", List.of("replica"), false, false, false, 0, 0, 0, 0)),
+          List.of(
+              new NodeDirectory.Member(
+                  "down", List.of("replica"), false, false, false, 0, 0, 0, 0)),
           HealthRelay.nodes(gateway, RELAYS).join().orElseThrow());
     }
   }

@@ -3,7 +3,7 @@ package dev.hindsight.node;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import dev.hindsight.gateway.routes.Fleet;
+import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
@@ -24,12 +24,12 @@ class KnownNodesTest {
   @ParameterizedTest
   @CsvSource({"AbC, b", "abC, ab", "abc, a", "a, ''"})
   void unreadyGatewaysStepAsideButNeverAllOfThem(String answering, String spared) {
-    List<Fleet.Member> gateways =
+    List<NodeDirectory.Member> gateways =
         answering
             .chars()
             .mapToObj(
                 name ->
-                    new Fleet.Member(
+                    new NodeDirectory.Member(
                         Character.toString(name),
                         List.of(),
                         true,
@@ -45,7 +45,7 @@ class KnownNodesTest {
         spared,
         gateways.stream()
             .filter(gateway -> !gateway.ready())
-            .map(Fleet.Member::name)
+            .map(NodeDirectory.Member::name)
             .filter(name -> KnownNodes.canSpare(name, gateways))
             .collect(Collectors.joining()));
   }
@@ -67,7 +67,7 @@ class KnownNodesTest {
     try (LocalNetworks networks = new LocalNetworks()) {
       Network network = networks.start("self");
       try (var ledger = RemoteLedger.connect(network, List.of("stopped"))) {
-        Fleet.Member listed =
+        NodeDirectory.Member listed =
             new KnownNodes(config, "self", List.of(), network, ledger).ask().join().getLast();
 
         assertFalse(listed.answers());

@@ -36,10 +36,10 @@ public final class Catalog {
   private final Summary summary;
   private final Statistics statistics;
   private final TreePMap<String, String> settings;
-  private final History history;
+  private final Timeline timeline;
   private final Outages outages;
   private final @Nullable String origin;
-  private final Emptyings emptyings;
+  private final StoreTruncations storeTruncations;
   private final List<Mirror> mirrors;
   private final List<List<LegacyGap>> gaps;
 
@@ -55,10 +55,10 @@ public final class Catalog {
     Summary summary = Summary.EMPTY;
     Statistics statistics = Statistics.EMPTY;
     TreePMap<String, String> settings = TreePMap.empty();
-    History history = History.NONE;
+    Timeline timeline = Timeline.NONE;
     Outages outages = Outages.NONE;
     @Nullable String origin;
-    Emptyings emptyings = Emptyings.NONE;
+    StoreTruncations storeTruncations = StoreTruncations.NONE;
     List<Mirror> mirrors = List.of();
     List<List<LegacyGap>> gaps = List.of();
 
@@ -82,10 +82,10 @@ public final class Catalog {
     summary = draft.summary;
     statistics = draft.statistics;
     settings = draft.settings;
-    history = draft.history;
+    timeline = draft.timeline;
     outages = draft.outages;
     origin = draft.origin;
-    emptyings = draft.emptyings;
+    storeTruncations = draft.storeTruncations;
     mirrors = draft.mirrors;
     gaps = draft.gaps;
   }
@@ -102,10 +102,10 @@ public final class Catalog {
     draft.summary = summary;
     draft.statistics = statistics;
     draft.settings = settings;
-    draft.history = history;
+    draft.timeline = timeline;
     draft.outages = outages;
     draft.origin = origin;
-    draft.emptyings = emptyings;
+    draft.storeTruncations = storeTruncations;
     draft.mirrors = mirrors;
     draft.gaps = gaps;
     edit.accept(draft);
@@ -202,25 +202,25 @@ public final class Catalog {
 
   /** The last version that emptied a store without naming its graphs, or 0. */
   public long emptiedVersion(int store) {
-    return emptyings.version(store);
+    return storeTruncations.version(store);
   }
 
-  Emptyings emptyings() {
-    return emptyings;
+  StoreTruncations storeTruncations() {
+    return storeTruncations;
   }
 
   /** The prefixes that a store has given up since a version, as far as they are remembered. */
   public List<GraphHomes.Claim> releasedAfter(int store, long earlier) {
-    return emptyings.released().stream()
+    return storeTruncations.released().stream()
         .filter(each -> each.claim().store() == store && each.version() > earlier)
-        .map(Emptyings.Released::claim)
+        .map(StoreTruncations.Released::claim)
         .sorted(Comparator.comparing(claim -> claim.prefix().toString()))
         .toList();
   }
 
   /** Whether release 0.2.0 emptied a store, which could leave it quads of graphs with no home. */
   public boolean mayHoldStrays(int store) {
-    return emptiedVersion(store) > 0 && !emptyings.isTidy(store);
+    return emptiedVersion(store) > 0 && !storeTruncations.isTidy(store);
   }
 
   /** Those of some stores that have had predicates forgotten since a version. */
@@ -352,8 +352,8 @@ public final class Catalog {
         : List.of();
   }
 
-  public History history() {
-    return history;
+  public Timeline timeline() {
+    return timeline;
   }
 
   public Outages outages() {
@@ -361,8 +361,8 @@ public final class Catalog {
   }
 
   /** This version after another cold start. */
-  public Catalog with(History longer) {
-    return edited(draft -> draft.history = longer);
+  public Catalog with(Timeline longer) {
+    return edited(draft -> draft.timeline = longer);
   }
 
   public Catalog with(Outages others) {
@@ -452,9 +452,10 @@ public final class Catalog {
     next.homes = homes.after(record, graphsOf(record), layout);
     for (StoreOperation operation : record.operations()) {
       if (operation instanceof StoreOperation.Empty(int store)) {
-        next.emptyings = next.emptyings.emptied(store, next.version);
+        next.storeTruncations = next.storeTruncations.emptied(store, next.version);
       } else if (operation instanceof StoreOperation.Tidy(int store)) {
-        next.emptyings = next.emptyings.tidied(store).releasing(homes, next.homes, next.version);
+        next.storeTruncations =
+            next.storeTruncations.tidied(store).releasing(homes, next.homes, next.version);
       } else if (operation instanceof StoreOperation.Forget(int store, List<Term> predicates)) {
         next.summary = next.summary.without(store, predicates);
         next.statistics = next.statistics.without(store, predicates);
@@ -522,8 +523,8 @@ public final class Catalog {
         (_, setting) -> out.string(setting.getKey()).string(setting.getValue()));
     summary.encode(out);
     statistics.encode(out);
-    history.encode(out).number(outages.waived()).number(outages.fenced());
-    emptyings
+    timeline.encode(out).number(outages.waived()).number(outages.fenced());
+    storeTruncations
         .encode(out.string(origin == null ? "" : origin))
         .list(mirrors, (_, mirror) -> mirror.encode(out));
     out.list(gaps, (_, ofShard) -> out.list(ofShard, (_, gap) -> gap.encode(out)));
@@ -541,11 +542,11 @@ public final class Catalog {
     draft.settings = mapOf(in.list(_ -> new Change.Setting(in.string(), in.string())));
     draft.summary = Summary.decode(in);
     draft.statistics = Statistics.decode(in);
-    draft.history = History.decode(in);
+    draft.timeline = Timeline.decode(in);
     draft.outages = new Outages(in.number(), in.number());
     String first = in.string();
     draft.origin = first.isEmpty() ? null : first;
-    draft.emptyings = Emptyings.decode(in);
+    draft.storeTruncations = StoreTruncations.decode(in);
     draft.mirrors = in.list(Mirror::decode);
     draft.gaps = in.list(_ -> in.list(LegacyGap::decode));
     if (draft.level >= Release.SECOND_LEVEL) {

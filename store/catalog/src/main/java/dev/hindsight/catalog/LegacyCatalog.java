@@ -98,27 +98,28 @@ public final class LegacyCatalog {
         .edited(
             draft -> {
               draft.origin = take(draft, ORIGIN).get("");
-              draft.emptyings =
-                  Emptyings.NONE.releasing(
+              draft.storeTruncations =
+                  StoreTruncations.NONE.releasing(
                       take(draft, RELEASED).entrySet().stream()
                           .map(LegacyCatalog::released)
                           .toList());
               take(draft, EMPTIED)
                   .forEach(
                       (store, version) ->
-                          draft.emptyings =
-                              draft.emptyings.emptied(
+                          draft.storeTruncations =
+                              draft.storeTruncations.emptied(
                                   Integer.parseInt(store), Long.parseLong(version)));
               take(draft, TIDY)
                   .forEach(
                       (store, _) ->
-                          draft.emptyings = draft.emptyings.tidied(Integer.parseInt(store)));
+                          draft.storeTruncations =
+                              draft.storeTruncations.tidied(Integer.parseInt(store)));
             });
   }
 
-  private static Emptyings.Released released(Map.Entry<String, String> setting) {
+  private static StoreTruncations.Released released(Map.Entry<String, String> setting) {
     String[] parts = setting.getKey().split("/", 2);
-    return new Emptyings.Released(
+    return new StoreTruncations.Released(
         new GraphHomes.Claim(GraphPrefix.parse(parts[1]), Integer.parseInt(parts[0])),
         Long.parseLong(setting.getValue()));
   }
@@ -138,12 +139,12 @@ public final class LegacyCatalog {
 
   /** As the limit on settings counted them. */
   public static int countSettings(Catalog catalog) {
-    Emptyings emptyings = catalog.emptyings();
+    StoreTruncations storeTruncations = catalog.storeTruncations();
     return catalog.settings().size()
         + (catalog.origin() == null ? 0 : 1)
-        + emptyings.versions().size()
-        + Long.bitCount(emptyings.tidy())
-        + emptyings.released().size();
+        + storeTruncations.versions().size()
+        + Long.bitCount(storeTruncations.tidy())
+        + storeTruncations.released().size();
   }
 
   /** A new catalog, with all that another kept among its settings. */
@@ -153,7 +154,7 @@ public final class LegacyCatalog {
             draft -> {
               draft.settings = TreePMap.from(catalog.settings());
               draft.origin = catalog.origin();
-              draft.emptyings = catalog.emptyings();
+              draft.storeTruncations = catalog.storeTruncations();
             });
   }
 

@@ -1,10 +1,10 @@
 package dev.hindsight.compact;
 
+import dev.hindsight.compact.table.ChangeOrder;
 import dev.hindsight.compact.table.Load;
 import dev.hindsight.compact.table.Pairs;
 import dev.hindsight.compact.table.Sources;
 import dev.hindsight.compact.table.Tables;
-import dev.hindsight.compact.table.Times;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -50,7 +50,7 @@ record ChangeApplier(Dictionary dictionary, Tables tables) {
     int subject = number < 0 ? 0 : dictionary.find(quad.subject());
     int object = subject == 0 ? 0 : dictionary.find(quad.object());
     if (object != 0) {
-      change(number, subject, object, Times.ofChange(version, false), source);
+      change(number, subject, object, ChangeOrder.ofChange(version, false), source);
     }
   }
 
@@ -58,7 +58,7 @@ record ChangeApplier(Dictionary dictionary, Tables tables) {
     int graph = dictionary.intern(quad.graph());
     int subject = dictionary.intern(quad.subject());
     int source = tables.sources.plainFor(graph, store, 1, false);
-    long time = Times.ofChange(version, true);
+    long time = ChangeOrder.ofChange(version, true);
     change(
         tables.numberFor(dictionary.intern(quad.predicate())),
         subject,

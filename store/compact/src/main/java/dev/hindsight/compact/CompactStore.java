@@ -10,9 +10,9 @@ import dev.hindsight.compact.memory.ImageWriter;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.compact.table.Load;
 import dev.hindsight.compact.table.Root;
-import dev.hindsight.compact.table.Sight;
 import dev.hindsight.compact.table.Sources;
 import dev.hindsight.compact.table.Tables;
+import dev.hindsight.compact.table.Visibility;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.compact.terms.TermMerge;
 import dev.hindsight.core.Encoder;
@@ -41,8 +41,8 @@ public final class CompactStore implements AutoCloseable {
   private final Dictionary dictionary;
   private final Tables tables;
   private final ChangeApplier applier;
-  private final Maintenance maintenance;
-  private final Lifetime lifetime = new Lifetime(this::free);
+  private final Compactor compactor;
+  private final ReferenceCount referenceCount = new ReferenceCount(this::free);
   private final TextIndexHost text;
   private final Object addingTerms = new Object();
 
@@ -54,8 +54,8 @@ public final class CompactStore implements AutoCloseable {
     this.dictionary = dictionary;
     this.tables = tables;
     applier = new ChangeApplier(dictionary, tables);
-    maintenance = new Maintenance(dictionary, tables, lifetime);
-    text = new TextIndexHost(dictionary, tables, lifetime);
+    compactor = new Compactor(dictionary, tables, referenceCount);
+    text = new TextIndexHost(dictionary, tables, referenceCount);
   }
 
   /** Often hears what a build takes so far, and may stop it by a throw. */
@@ -100,7 +100,7 @@ public final class CompactStore implements AutoCloseable {
       working.set(terms::bytes);
       Dictionary dictionary = terms.build(allocator, mixes);
       Tables tables = new Tables(new Sources(), chunkRows, allocator);
-      new Intake(parts, terms, tables, null, workers).run();
+      new BulkInsert(parts, terms, tables, null, workers).run();
       return new CompactStore(allocator, dictionary, tables);
     } catch (RuntimeException | Error failure) {
       allocator.close();
@@ -139,19 +139,19 @@ public final class CompactStore implements AutoCloseable {
    */
   public Load stage(List<Part> parts, Workers workers) {
     Load load = new Load();
-    lifetime.enter();
+    referenceCount.enter();
     tables.reclaim();
     try (TermMerge terms = termsOf(parts, workers)) {
       synchronized (addingTerms) {
         terms.addTo(dictionary, allocator);
       }
-      new Intake(parts, terms, tables, load, workers).run();
+      new BulkInsert(parts, terms, tables, load, workers).run();
       return load;
     } catch (RuntimeException | Error failure) {
       tables.discard(load);
       throw failure;
     } finally {
-      lifetime.leave();
+      referenceCount.leave();
     }
   }
 
@@ -166,11 +166,11 @@ public final class CompactStore implements AutoCloseable {
    * up.
    */
   public long apply(int store, ShardChange change, @Nullable Load load) {
-    lifetime.enter();
+    referenceCount.enter();
     try {
       return applier.apply(store, change, load);
     } finally {
-      lifetime.leave();
+      referenceCount.leave();
     }
   }
 
@@ -186,27 +186,27 @@ public final class CompactStore implements AutoCloseable {
     if (version > tables.applied()) {
       throw new IllegalArgumentException("version " + version + " is not applied");
     }
-    if (!lifetime.tryEnter()) {
+    if (!referenceCount.tryEnter()) {
       return null;
     }
     Root root = tables.hold(version);
     if (root == null) {
-      lifetime.leave();
+      referenceCount.leave();
       return null;
     }
     return new CompactView(
-        root, dictionary.snapshot(), new Sight(tables.sources, version, stores), this);
+        root, dictionary.snapshot(), new Visibility(tables.sources, version, stores), this);
   }
 
   /** For a root that the caller holds already. */
   void retain(Root root) {
-    lifetime.enterAgain();
+    referenceCount.enterAgain();
     root.tryRetain();
   }
 
   void release(Root root) {
     root.release();
-    lifetime.leave();
+    referenceCount.leave();
   }
 
   /**
@@ -219,7 +219,7 @@ public final class CompactStore implements AutoCloseable {
 
   /** The same. It asks before each fold, and stops at a no. */
   public void maintain(BooleanSupplier hasRoom) {
-    maintenance.foldSome(hasRoom);
+    compactor.foldSome(hasRoom);
   }
 
   /** Folds everything, so that only the newest version is sure to stay readable. */
@@ -234,7 +234,7 @@ public final class CompactStore implements AutoCloseable {
 
   /** The same. It asks before each fold, and stops at a no. */
   public void settle(long version, BooleanSupplier hasRoom) {
-    maintenance.foldAll(version, hasRoom);
+    compactor.foldAll(version, hasRoom);
   }
 
   /**
@@ -284,7 +284,7 @@ public final class CompactStore implements AutoCloseable {
   }
 
   private void forEachPredicate(BiConsumer<Term, Integer> action) {
-    lifetime.enter();
+    referenceCount.enter();
     try {
       Root root = tables.current();
       Dictionary.Snapshot terms = dictionary.snapshot();
@@ -294,7 +294,7 @@ public final class CompactStore implements AutoCloseable {
         action.accept(predicate.toTerm(), number);
       }
     } finally {
-      lifetime.leave();
+      referenceCount.leave();
     }
   }
 
@@ -309,7 +309,7 @@ public final class CompactStore implements AutoCloseable {
   }
 
   public Readers readers() {
-    return new Readers(tables, lifetime);
+    return new Readers(tables, referenceCount);
   }
 
   /** A count that includes its memory, less the chunks that are replaced or being rewritten. */
@@ -349,7 +349,7 @@ public final class CompactStore implements AutoCloseable {
 
   /** Its newest version. Like a view, it holds the chunks that are replaced until it is closed. */
   public Image image() {
-    lifetime.enter();
+    referenceCount.enter();
     Root root;
     long version;
     synchronized (tables) {
@@ -380,12 +380,12 @@ public final class CompactStore implements AutoCloseable {
 
   /** Whether it is closed, and no view or work uses it any more. */
   public boolean isReleased() {
-    return !lifetime.hasUsers();
+    return !referenceCount.hasUsers();
   }
 
   /** Open views stay readable. */
   @Override
   public void close() {
-    lifetime.close(text.indexes()::stop);
+    referenceCount.close(text.indexes()::stop);
   }
 }

@@ -2,7 +2,7 @@ package dev.hindsight.compact;
 
 import dev.hindsight.compact.table.PatternCursor;
 import dev.hindsight.compact.table.Root;
-import dev.hindsight.compact.table.Sight;
+import dev.hindsight.compact.table.Visibility;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.ShardView;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class CompactView implements ShardView, Searchable {
   private final Root root;
   private final Dictionary.Snapshot terms;
-  private final Sight sight;
+  private final Visibility visibility;
   private final CompactStore store;
   private final Slice scratch = new Slice();
   private @Nullable Map<Integer, IndexSnapshot> indexes;
@@ -28,10 +28,10 @@ final class CompactView implements ShardView, Searchable {
   @SuppressWarnings("UnusedVariable")
   private long touched;
 
-  CompactView(Root root, Dictionary.Snapshot terms, Sight sight, CompactStore store) {
+  CompactView(Root root, Dictionary.Snapshot terms, Visibility visibility, CompactStore store) {
     this.root = root;
     this.terms = terms;
-    this.sight = sight;
+    this.visibility = visibility;
     this.store = store;
   }
 
@@ -64,14 +64,14 @@ final class CompactView implements ShardView, Searchable {
   @Override
   public Cursor cursor() {
     checkOpen();
-    return new PatternCursor(root, sight);
+    return new PatternCursor(root, visibility);
   }
 
   @Override
   public ShardView fork() {
     checkOpen();
     store.retain(root);
-    return new CompactView(root, terms, sight.fork(), store);
+    return new CompactView(root, terms, visibility.fork(), store);
   }
 
   @Override
@@ -79,14 +79,14 @@ final class CompactView implements ShardView, Searchable {
     checkOpen();
     indexes = indexes == null ? new HashMap<>() : indexes;
     return indexes.computeIfAbsent(
-        predicate, _ -> textIndexes().snapshot(indexScope(predicate), sight.version()));
+        predicate, _ -> textIndexes().snapshot(indexScope(predicate), visibility.version()));
   }
 
   @Override
   public IndexScope indexScope(int predicate) {
     int number = root.numberOf(predicate);
-    boolean seesAll = number < 0 || sight.seesStoresOf(root.table(number + 1));
-    return new IndexScope(predicate, seesAll ? IndexScope.ALL_STORES : sight.stores());
+    boolean seesAll = number < 0 || visibility.seesStoresOf(root.table(number + 1));
+    return new IndexScope(predicate, seesAll ? IndexScope.ALL_STORES : visibility.stores());
   }
 
   @Override

@@ -5,16 +5,16 @@ import dev.hindsight.compact.table.Tables;
 /** What a store's open views keep from being freed. For any thread. */
 public final class Readers {
   private final Tables tables;
-  private final Lifetime lifetime;
+  private final ReferenceCount referenceCount;
 
-  Readers(Tables tables, Lifetime lifetime) {
+  Readers(Tables tables, ReferenceCount referenceCount) {
     this.tables = tables;
-    this.lifetime = lifetime;
+    this.referenceCount = referenceCount;
   }
 
   /** Makes the views that are open now count as if a chunk of theirs had been replaced. */
   public void outdate() {
-    lifetime.whileOpen(tables::turnOver);
+    referenceCount.whileOpen(tables::turnOver);
   }
 
   /**
@@ -23,7 +23,7 @@ public final class Readers {
    */
   public long longestOutdatedNanos() {
     long[] nanos = {-1};
-    lifetime.whileOpen(() -> nanos[0] = tables.longestHeldNanos());
+    referenceCount.whileOpen(() -> nanos[0] = tables.longestHeldNanos());
     return nanos[0];
   }
 

@@ -12,10 +12,11 @@ import dev.hindsight.text.index.TermReader;
 import java.util.function.IntConsumer;
 
 /** A store as its text indexes see it. A predicate's objects are the keys of its backward table. */
-record TableCorpus(Dictionary dictionary, Tables tables, Lifetime lifetime) implements Corpus {
+record TableCorpus(Dictionary dictionary, Tables tables, ReferenceCount referenceCount)
+    implements Corpus {
   @Override
   public void whileOpen(Runnable work) {
-    lifetime.whileOpen(work);
+    referenceCount.whileOpen(work);
   }
 
   @Override

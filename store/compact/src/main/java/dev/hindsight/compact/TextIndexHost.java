@@ -18,13 +18,13 @@ public final class TextIndexHost {
   public record Indexed(Term predicate, long stores) {}
 
   private final Dictionary dictionary;
-  private final Lifetime lifetime;
+  private final ReferenceCount referenceCount;
   private final TextIndexes indexes;
 
-  TextIndexHost(Dictionary dictionary, Tables tables, Lifetime lifetime) {
+  TextIndexHost(Dictionary dictionary, Tables tables, ReferenceCount referenceCount) {
     this.dictionary = dictionary;
-    this.lifetime = lifetime;
-    indexes = new TextIndexes(new TableCorpus(dictionary, tables, lifetime));
+    this.referenceCount = referenceCount;
+    indexes = new TextIndexes(new TableCorpus(dictionary, tables, referenceCount));
   }
 
   public TextIndexes indexes() {
@@ -35,7 +35,7 @@ public final class TextIndexHost {
   public List<Indexed> indexedPredicates() {
     List<Indexed> predicates = new ArrayList<>();
     Slice term = new Slice();
-    lifetime.whileOpen(
+    referenceCount.whileOpen(
         () -> {
           for (IndexScope scope : indexes.scopes()) {
             dictionary.snapshot().read(scope.predicate(), term);
@@ -47,7 +47,7 @@ public final class TextIndexHost {
 
   /** See {@link TextIndexes#expectSearches}. */
   public void expectSearches(Indexed scope) {
-    lifetime.whileOpen(
+    referenceCount.whileOpen(
         () ->
             indexes.expectSearches(new IndexScope(dictionary.find(scope.predicate), scope.stores)));
   }

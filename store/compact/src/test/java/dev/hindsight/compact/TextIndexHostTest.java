@@ -8,7 +8,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.text.Clause;
-import dev.hindsight.text.index.Effort;
+import dev.hindsight.text.index.SearchBudget;
 import dev.hindsight.text.index.Searchable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,8 +22,8 @@ class TextIndexHostTest {
   private static final Term LABEL = Term.iri("urn:label");
   private static final long FIRST_STORE = 1;
   private static final long ALL = -1;
-  private static final Effort FREE =
-      new Effort() {
+  private static final SearchBudget FREE =
+      new SearchBudget() {
         @Override
         public void pause() {}
 

@@ -10,14 +10,14 @@ import dev.hindsight.core.Encoder;
  * outdated.
  *
  * @param firstEra see {@link FirstEra}
- * @param history its name
+ * @param timeline its name
  */
 public record HighWaterMark(long firstEra, long history, long era, long version) {
   public static final HighWaterMark NONE = new HighWaterMark(FirstEra.UNKNOWN, 0, 0, 0);
 
   public static HighWaterMark of(Catalog seen) {
     return new HighWaterMark(
-        seen.history().firstEra(), seen.history().name(), seen.history().era(), seen.version());
+        seen.timeline().firstEra(), seen.timeline().name(), seen.timeline().era(), seen.version());
   }
 
   public HighWaterMark at(long other) {

@@ -1,6 +1,6 @@
 package dev.hindsight.ledger;
 
-import dev.hindsight.catalog.History;
+import dev.hindsight.catalog.Timeline;
 import java.util.List;
 
 /** The ledger's definite answer to a {@link Command}. */
@@ -30,9 +30,9 @@ public sealed interface Outcome {
   /**
    * The replica must apply its shard's commits up to {@code lastCommit} before it answers.
    *
-   * @param history the only one that this life may serve. A forced start ends it
+   * @param timeline the only one that this life may serve. A forced start ends it
    */
-  record Incarnation(long incarnation, long lastCommit, History history) implements Outcome {}
+  record Incarnation(long incarnation, long lastCommit, Timeline timeline) implements Outcome {}
 
   /** It is in force, but a store that it names does not hold it yet. It may be sent again. */
   record Unheld(String message) implements Outcome {}

@@ -2,9 +2,9 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.keeper.Keeper;
-import dev.hindsight.ledger.keeper.Notes;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
+import dev.hindsight.ledger.keeper.LogState;
 import dev.hindsight.ledger.keeper.Replicas;
-import dev.hindsight.ledger.keeper.Standing;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.nio.file.Path;
@@ -30,8 +30,8 @@ public final class BareKeeper implements Replicas, AutoCloseable {
   }
 
   public boolean hasCaughtUp() {
-    Notes notes = keeper.notes();
-    return notes != null && notes.standing() == Standing.CURRENT;
+    KeeperMetadata metadata = keeper.metadata();
+    return metadata != null && metadata.logState() == LogState.CURRENT;
   }
 
   @Override

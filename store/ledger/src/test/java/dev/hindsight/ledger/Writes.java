@@ -8,7 +8,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.protocol.Block;
-import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -46,8 +46,8 @@ public final class Writes {
   }
 
   /** A history of so many changes, each in a block of its own. */
-  public static News settings(int version) {
-    return new News(
+  public static CommitBatch settings(int version) {
+    return new CommitBatch(
         version,
         IntStream.range(0, version)
             .mapToObj(base -> Block.of(base, List.of(new Change.Setting("k", "v"))))

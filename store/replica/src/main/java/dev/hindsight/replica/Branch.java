@@ -2,11 +2,11 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
@@ -183,13 +183,13 @@ final class Branch implements KeptLog.Observer {
   }
 
   private static boolean includes(Catalog catalog, long version) {
-    return version <= catalog.version() && !catalog.history().skipped(version);
+    return version <= catalog.version() && !catalog.timeline().skipped(version);
   }
 
   /** Whether a history is its present one, or an earlier one that began after a version. */
   boolean hasRunAs(long history, long after) {
-    return catalog().history().name() == history
-        || catalog().history().eras().stream()
+    return catalog().timeline().name() == history
+        || catalog().timeline().eras().stream()
             .anyMatch(era -> era.number() == history && era.first() > after);
   }
 
@@ -215,7 +215,7 @@ final class Branch implements KeptLog.Observer {
   private static Map<Long, Long> endsOfEras(Catalog catalog) {
     Map<Long, Long> ends = new HashMap<>();
     long end = catalog.version();
-    for (History.Era era : catalog.history().eras().reversed()) {
+    for (Timeline.Era era : catalog.timeline().eras().reversed()) {
       ends.put(era.number(), end);
       end = era.after();
     }

@@ -101,7 +101,7 @@ final class BulkChanges {
       Files.createLink(draft.resolve(Integer.toString(number)), segments.get(number));
     }
     if (cleared != null) {
-      KeptStates.link(cleared, draft);
+      RollbackCheckpoints.link(cleared, draft);
     }
     clock.setAge(draft, 0);
     place(version, draft);

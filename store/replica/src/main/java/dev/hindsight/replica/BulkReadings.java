@@ -71,7 +71,7 @@ final class BulkReadings implements AutoCloseable {
   }
 
   /** Damaged files are deleted, and fail as {@code CORRUPT}. Long quads are booked. */
-  LoggedChange.Quads read(ReplicaRequest.ReadChangedQuads request, PageTurn turn)
+  LoggedChange.Quads read(ReplicaRequest.ReadChangedQuads request, PagePermit turn)
       throws IOException {
     long edition = editionOf(request.version(), request.source());
     Place place =
@@ -159,7 +159,7 @@ final class BulkReadings implements AutoCloseable {
     }
   }
 
-  private static LoggedChange.Quads next(QuadScan scan, Place place, PageTurn turn) {
+  private static LoggedChange.Quads next(QuadScan scan, Place place, PagePermit turn) {
     Encoder terms = new Encoder(PAGE_BYTES + 4096);
     long reached = place.quads;
     for (; terms.size() < PAGE_BYTES && scan.advance(); reached++) {

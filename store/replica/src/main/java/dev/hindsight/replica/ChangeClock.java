@@ -1,6 +1,6 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,7 +14,7 @@ import java.time.Duration;
 final class ChangeClock {
   static final long MOST_LAG_MILLIS = 60_000;
 
-  private final RunningAges saved = new RunningAges(Clock::nanos);
+  private final RunningAges saved = new RunningAges(ScaledTime::nanos);
   private final Path folder;
   private final Path name;
   private long savedMillis;

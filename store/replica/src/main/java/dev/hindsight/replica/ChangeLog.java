@@ -1,12 +1,12 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
@@ -73,7 +73,7 @@ final class ChangeLog implements AutoCloseable {
   /** The last run of commits that was saved before the start. Some are applied again. */
   private final ChangeParts.Span savedBefore;
 
-  private long sealedNanos = Clock.nanos();
+  private long sealedNanos = ScaledTime.nanos();
 
   /** Its allowance when it last had to give up changes. */
   private long shedAtBytes = Long.MAX_VALUE;
@@ -250,7 +250,7 @@ final class ChangeLog implements AutoCloseable {
     }
   }
 
-  LoggedChange.Quads read(ReplicaRequest.ReadChangedQuads request, PageTurn turn)
+  LoggedChange.Quads read(ReplicaRequest.ReadChangedQuads request, PagePermit turn)
       throws IOException {
     try {
       if (!bulk.has(request.version())) {
@@ -362,7 +362,7 @@ final class ChangeLog implements AutoCloseable {
     clock.save();
     trim();
     readings.expire();
-    long now = Clock.nanos();
+    long now = ScaledTime.nanos();
     if (now - sealedNanos >= SEALED_EVERY.toNanos()) {
       sealedNanos = now;
       sealThrough(Long.MAX_VALUE);

@@ -4,7 +4,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.keeper.Notes;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.CompletableFuture;
 
@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * commits. If it seems to have, the replica starts again, which settles the matter.
  */
 final class ColdStartWatch {
-  private final Surroundings world;
+  private final ReplicaContext world;
   private final int shard;
 
   /** Of the life's request for its incarnation, which can be repeated without ending that. */
@@ -25,7 +25,7 @@ final class ColdStartWatch {
   private volatile long checkedEra;
 
   ColdStartWatch(
-      Surroundings world,
+      ReplicaContext world,
       int shard,
       ShardFolder folder,
       HostedShard.Life life,
@@ -41,8 +41,8 @@ final class ColdStartWatch {
 
   /** For the shard's thread. It does not block, and a check that fails is tried again. */
   void tick(Layout layout) {
-    Notes notes = world.notes().get();
-    if (notes != null && notes.promise() > checkedEra && checking.isDone()) {
+    KeeperMetadata metadata = world.notes().get();
+    if (metadata != null && metadata.promise() > checkedEra && checking.isDone()) {
       checking =
           Blocking.run(
               task -> Thread.ofPlatform().daemon().name("check-shard-" + shard).start(task),
@@ -53,16 +53,16 @@ final class ColdStartWatch {
   /** It takes no snapshot, since a node that has seen a lost version is given none. */
   private void check(Layout layout) {
     long applied = life.disk().applied();
-    Outcome.Incarnation now = Fiber.await(Admission.ask(world, layout, shard, nonce));
-    if (now.history().name() == life.replica().history()
+    Outcome.Incarnation now = Fiber.await(OpenPermission.ask(world, layout, shard, nonce));
+    if (now.timeline().name() == life.replica().history()
         && (applied > now.lastCommit()
-            || new LostCommits(layout.shard(shard), now.history(), folder.links())
+            || new LostCommits(layout.shard(shard), now.timeline(), folder.links())
                 .differFrom(new PeerFiles(world.network())))) {
       life.replica()
           .stop(
               new HindsightException(
                   ErrorCode.NOT_READY, "a cold start has lost some of its commits"));
     }
-    checkedEra = now.history().era();
+    checkedEra = now.timeline().era();
   }
 }

@@ -16,7 +16,7 @@ public record Commit(Link link, WritePart batch) {
 
   /** The commits in a replica's answer to a pull. */
   public static List<Commit> pulled(byte[] reply) {
-    return Pulled.decode(reply).commits();
+    return PullResponse.decode(reply).commits();
   }
 
   static Commit decode(Decoder in) {

@@ -1,6 +1,6 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.catalog.History;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
@@ -20,12 +20,12 @@ import java.util.concurrent.CompletableFuture;
  * @param mirror a mirror gives up what cannot be checked. Any other replica keeps it, since a
  *     commit that is not the ledger's has had its store fenced
  */
-record CommonPast(LedgerClient ledger, int shard, History history, long flushed, boolean mirror) {
+record CommonPast(LedgerClient ledger, int shard, Timeline timeline, long flushed, boolean mirror) {
   /**
    * Gives the last commit that may stay, or 0. It takes those in the folder's log, oldest first.
    */
   CompletableFuture<Long> end(List<Link> logged) {
-    List<Link> own = logged.stream().filter(link -> !history.skipped(link.version())).toList();
+    List<Link> own = logged.stream().filter(link -> !timeline.skipped(link.version())).toList();
     long last = own.stream().map(Link::version).reduce(flushed, Math::max);
     return ask(last)
         .thenCompose(
@@ -79,7 +79,7 @@ record CommonPast(LedgerClient ledger, int shard, History history, long flushed,
         .commits(shard, after, Long.MAX_VALUE, 0)
         .thenApply(
             known -> {
-              if (known.history() != history.name()) {
+              if (known.history() != timeline.name()) {
                 throw new HindsightException(ErrorCode.NOT_READY, "the ledger has another history");
               }
               return known;

@@ -180,7 +180,7 @@ final class DataFolders implements AutoCloseable {
     return inRange || view == null ? view : new RangeView(view, shard);
   }
 
-  ShardOffer lend(Loans loans, long leastVersion, KeptStates kept) throws IOException {
+  ShardOffer lend(Loans loans, long leastVersion, RollbackCheckpoints kept) throws IOException {
     Data data = current;
     boolean inRange = data.isInRange();
     return ShardOffer.lend(loans, loans.pin(data.store, leastVersion), inRange, kept);
@@ -216,7 +216,7 @@ final class DataFolders implements AutoCloseable {
         Files.createFile(incoming.resolve(IN_RANGE));
       }
       // These share most of their files with the data.
-      for (KeptStates.Lent state : whole.kept()) {
+      for (RollbackCheckpoints.Lent state : whole.kept()) {
         history.kept.adoptWithData(state, files);
       }
       // Before the data counts, so that no crash loses the note. And after, since a pass of the

@@ -1,7 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.raft.DiskPulse;
+import dev.hindsight.ledger.raft.DiskProbe;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
@@ -19,13 +19,13 @@ public final class DiskWatch implements AutoCloseable {
   private static final long LEAST_ROOM_BYTES = 64 << 10;
 
   private final Path file;
-  private final DiskPulse pulse;
+  private final DiskProbe pulse;
   private volatile boolean failing;
   private boolean closed;
 
   public DiskWatch(Path folder) {
     file = folder.resolve("pulse");
-    pulse = new DiskPulse(this::sync, () -> 0);
+    pulse = new DiskProbe(this::sync, () -> 0);
   }
 
   /** It does not block. */

@@ -2,8 +2,8 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.FirstEra;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param found what the folder says of itself
  */
-record Disposal(Surroundings world, Catalog catalog, Shard shard, @Nullable Provenance found) {
+record Disposal(ReplicaContext world, Catalog catalog, Shard shard, @Nullable Provenance found) {
   /** Nothing is touched on the word of another history, or while its store is out of service. */
   boolean mayTouch() {
     return mayTouch(catalog);
@@ -23,7 +23,7 @@ record Disposal(Surroundings world, Catalog catalog, Shard shard, @Nullable Prov
   private boolean mayTouch(Catalog known) {
     String store =
         found == null ? known.layout().store(shard.store()).name() : found.shard().store();
-    return Admission.objection(world.notes().get(), store, known.history().name()).isEmpty()
+    return OpenPermission.objection(world.notes().get(), store, known.timeline().name()).isEmpty()
         && !known.outages().covers(shard.store());
   }
 
@@ -50,23 +50,23 @@ record Disposal(Surroundings world, Catalog catalog, Shard shard, @Nullable Prov
 
   /** See {@link LostCommits}. It blocks. */
   boolean holdsLostCommits(ShardFolder folder) {
-    History history = catalog.history();
+    Timeline timeline = catalog.timeline();
     if (shard.isDropped()
         || found == null
         || found.mirror()
-        || history.eras().size() == 1
+        || timeline.eras().size() == 1
         || folder.firstEra() == FirstEra.UNKNOWN) {
       return false;
     }
     // The shard may have run on after the catalog was read.
     long commit = folder.lastCommit();
     return (commit <= catalog.version() && commit > catalog.lastCommit(shard.id()))
-        || new LostCommits(shard, history, folder.links())
+        || new LostCommits(shard, timeline, folder.links())
             .differFrom(new PeerFiles(world.network()));
   }
 
   private boolean agreesWith(Catalog later) {
-    return later.history().name() == catalog.history().name()
+    return later.timeline().name() == catalog.timeline().name()
         && later.layout().shard(shard.id()).equals(shard)
         && mayTouch(later);
   }

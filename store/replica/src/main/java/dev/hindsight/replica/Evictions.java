@@ -14,18 +14,18 @@ import java.util.stream.Stream;
  * Drops the staged batches that can never commit, once their store holds the entry that says so.
  * Until then a forced start may still undo that.
  *
- * <p>It makes room in a full {@link Backlog} by having the ledger abort the writes that have waited
- * long in it. Their gateways have mostly died, and the ledger's floor would pass them only after
- * further commits, which they keep out. A writer that is alive begins a new round. On the replica's
- * thread.
+ * <p>It makes room in a full {@link PendingCommits} by having the ledger abort the writes that have
+ * waited long in it. Their gateways have mostly died, and the ledger's floor would pass them only
+ * after further commits, which they keep out. A writer that is alive begins a new round. On the
+ * replica's thread.
  */
 final class Evictions {
   private static final long PATIENCE_MILLIS = 5_000;
   private static final int MOST_AT_ONCE = 1_024;
 
-  private final Surroundings world;
-  private final Backlog backlog;
-  private final Serial serial;
+  private final ReplicaContext world;
+  private final PendingCommits pendingCommits;
+  private final SerialExecutor serial;
   private final Supplier<CompletableFuture<Boolean>> barrier;
   private final Set<WriteId> condemned = new LinkedHashSet<>();
   private CompletableFuture<Void> sweeping = CompletableFuture.completedFuture(null);
@@ -35,19 +35,19 @@ final class Evictions {
    * @param barrier gives true once the store holds all that was executed before the call
    */
   Evictions(
-      Surroundings world,
-      Backlog backlog,
-      Serial serial,
+      ReplicaContext world,
+      PendingCommits pendingCommits,
+      SerialExecutor serial,
       Supplier<CompletableFuture<Boolean>> barrier) {
     this.barrier = barrier;
     this.world = world;
-    this.backlog = backlog;
+    this.pendingCommits = pendingCommits;
     this.serial = serial;
   }
 
   /** Marks a batch for the next sweep. */
   void condemn(WriteId id) {
-    if (backlog.holds(id)) {
+    if (pendingCommits.holds(id)) {
       condemned.add(id);
     }
   }
@@ -63,7 +63,7 @@ final class Evictions {
               .thenAcceptAsync(
                   passed -> {
                     if (passed) {
-                      due.forEach(backlog::drop);
+                      due.forEach(pendingCommits::drop);
                       due.forEach(condemned::remove);
                     }
                   },
@@ -74,12 +74,12 @@ final class Evictions {
 
   /** Completes once it has done what it can, which may be nothing. */
   CompletableFuture<Void> makeRoom() {
-    if (!backlog.isFull() || backlog.isBehind()) {
+    if (!pendingCommits.isFull() || pendingCommits.isBehind()) {
       return CompletableFuture.completedFuture(null);
     }
     if (round.isDone()) {
       List<WriteId> old =
-          backlog.heldSince(world.timers().nowMillis() - PATIENCE_MILLIS, MOST_AT_ONCE);
+          pendingCommits.heldSince(world.timers().nowMillis() - PATIENCE_MILLIS, MOST_AT_ONCE);
       round =
           CompletableFuture.allOf(
                   Stream.concat(Stream.of(sweeping), old.stream().map(this::evict))

@@ -14,14 +14,14 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.keeper.AsideLogs;
 import dev.hindsight.ledger.keeper.Fence;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.keeper.StatusReport;
+import dev.hindsight.ledger.keeper.StatusRequest;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.ledger.state.Keeping;
-import dev.hindsight.replica.Remains.FoundReplica;
+import dev.hindsight.ledger.state.KeeperMembership;
+import dev.hindsight.replica.RecoverableFiles.FoundReplica;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param present the ledger's own log
  * @param remains by node, of those that answered
  */
-record FencedStore(String name, Branch present, Map<String, Remains> remains) {
+record FencedStore(String name, Branch present, Map<String, RecoverableFiles> remains) {
   private static final long LISTING_MILLIS = 20_000;
 
   /** A member makes only a few images a second, and keepers may want those. */
@@ -71,7 +71,7 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
                 all,
                 new Encoder().raw(request, 0, request.length),
                 LISTING_MILLIS,
-                Remains::decode)));
+                RecoverableFiles::decode)));
   }
 
   private static Branch readPresent(
@@ -128,20 +128,20 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
 
   boolean isWaived() {
     Store store = store();
-    return store != null && present.state().keeping().waived().containsKey(store.id());
+    return store != null && present.state().membership().waived().containsKey(store.id());
   }
 
   /** Null unless the ledger has fenced it. */
-  Keeping.@Nullable Fencing fencing() {
+  KeeperMembership.@Nullable Fencing fencing() {
     Store store = store();
-    return store == null ? null : present.state().keeping().fenced().get(store.id());
+    return store == null ? null : present.state().membership().fenced().get(store.id());
   }
 
   private List<Lineage> salvagedLogs() {
     Store store = store();
     return store == null
         ? List.of()
-        : present.state().keeping().salvaged().getOrDefault(store.id(), List.of());
+        : present.state().membership().salvaged().getOrDefault(store.id(), List.of());
   }
 
   /** Whether a keeper has fenced it for an entry that no salvage has dealt with. */
@@ -149,7 +149,7 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
     return remains.values().stream().flatMap(this::openFences).findAny().isPresent();
   }
 
-  private Stream<Fence> openFences(Remains node) {
+  private Stream<Fence> openFences(RecoverableFiles node) {
     return node.fencesOf(name)
         .filter(
             fence ->
@@ -163,7 +163,8 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
         || (store() != null && fencing() == null && hasOpenFence())
         || keepersIn(present).stream()
             .flatMap(node -> Stream.ofNullable(remains.get(node)))
-            .anyMatch(node -> node.notes().ancestry().name() != present.catalog().history().name());
+            .anyMatch(
+                node -> node.metadata().ancestry().name() != present.catalog().timeline().name());
   }
 
   /**
@@ -175,17 +176,17 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
             LogOwner.askAll(
                 network,
                 remains.keySet().stream().map(LogOwner::keeper),
-                Survey.LOOK.encode(),
+                StatusRequest.LOOK.encode(),
                 LISTING_MILLIS,
-                Report::decode))
+                StatusReport::decode))
         .entrySet()
         .stream()
         .anyMatch(
             each -> missesALostLog(requireNonNull(remains.get(each.getKey())), each.getValue()));
   }
 
-  private boolean missesALostLog(Remains listed, Report keeper) {
-    return !listed.notes().fences().containsAll(keeper.notes().fences())
+  private boolean missesALostLog(RecoverableFiles listed, StatusReport keeper) {
+    return !listed.metadata().fences().containsAll(keeper.metadata().fences())
         || keeper.hasLog(
             log ->
                 log.last().era() != present.lineage().last().era()
@@ -226,7 +227,7 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
     long last = present.lastCommit(shard.id());
     return remains.keySet().containsAll(shard.voters())
         && last > 0
-        && last < present.catalog().history().ancestry().firstVersion()
+        && last < present.catalog().timeline().ancestry().firstVersion()
         && own.stream().allMatch(replica -> replica.setAside() || replica.lastCommit() < last)
         && own.stream()
             .anyMatch(replica -> replica.setAside() && !present.includes(replica.flushedVersion()));
@@ -311,7 +312,7 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
         .filter(
             replica ->
                 replica.provenance() != null
-                    && replica.provenance().history() == present.catalog().history().name())
+                    && replica.provenance().history() == present.catalog().timeline().name())
         .filter(this::hasHeirs);
   }
 
@@ -326,8 +327,8 @@ record FencedStore(String name, Branch present, Map<String, Remains> remains) {
   List<Branch> lostBranches(Network network, Path scratch) throws IOException {
     List<Branch> branches = new ArrayList<>();
     Lineage begun = unfinished();
-    for (Remains node : remains.values()) {
-      for (Remains.Listing log : node.logs()) {
+    for (RecoverableFiles node : remains.values()) {
+      for (RecoverableFiles.Listing log : node.logs()) {
         if (begun != null || node.hasFenced(log, name)) {
           Branch branch = new Branch(name);
           log.fetch(network, "", scratch);

@@ -1,7 +1,7 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.replica.Lenders.Source;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
@@ -149,7 +149,7 @@ final class HistoryBackfill {
       for (Map.Entry<Source, Long> lender : lenders.all().entrySet()) {
         if (asked.add(lender.getKey())
             && (takeAll(lender.getKey(), asked)
-                || Clock.nanos() - lender.getValue() > PATIENCE.toNanos())) {
+                || ScaledTime.nanos() - lender.getValue() > PATIENCE.toNanos())) {
           lenders.remove(lender.getKey(), lender.getValue());
         }
       }

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * Copies from another folder the kept states and retained changes that a replica lacks: the newest
  * first, while there is room. For one thread at a time; methods block.
  */
-record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles peers) {
+record HistoryFetcher(ChangeLog log, RollbackCheckpoints kept, long history, PeerFiles peers) {
   private static final Logger LOG = LoggerFactory.getLogger(HistoryFetcher.class);
 
   HistoryListing list(long applied, Function<ReplicaRequest, byte[]> source) {
@@ -56,9 +56,12 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
     List<Loans.Item> items = listing.stateFiles();
     BorrowedFiles files =
         new BorrowedFiles(
-            peers, source, items, (file, offset) -> KeptStates.requestFor(items.get(file), offset));
+            peers,
+            source,
+            items,
+            (file, offset) -> RollbackCheckpoints.requestFor(items.get(file), offset));
     boolean whole = true;
-    for (KeptStates.Lent state : listing.states()) {
+    for (RollbackCheckpoints.Lent state : listing.states()) {
       if (state.to() < applied && kept.wants(state)) {
         state
             .files()
@@ -162,7 +165,7 @@ record HistoryFetcher(ChangeLog log, KeptStates kept, long history, PeerFiles pe
       return Optional.empty();
     }
     return Stream.concat(
-            SharedDisk.children(shardFolder().resolve(KeptStates.FOLDER)),
+            SharedDisk.children(shardFolder().resolve(RollbackCheckpoints.FOLDER)),
             DataFolders.storesIn(shardFolder()))
         .map(folder -> folder.resolve(name))
         .filter(HistoryFetcher::isSound)

@@ -16,7 +16,7 @@ import java.util.List;
  */
 record HistoryListing(
     List<ChangeFiles> changes,
-    List<KeptStates.Lent> states,
+    List<RollbackCheckpoints.Lent> states,
     List<Loans.Item> stateFiles,
     List<Lenders.Source> lenders,
     List<BackupMarks.Mark> backups) {
@@ -28,9 +28,9 @@ record HistoryListing(
     List<Lenders.Source> lenders = Lenders.in(changes);
     Provenance noted = folder.provenance();
     List<Path> files = new ArrayList<>();
-    List<KeptStates.Lent> states =
+    List<RollbackCheckpoints.Lent> states =
         noted != null && noted.history() == history
-            ? new KeptStates(folder.path().resolve(KeptStates.FOLDER)).lend(files)
+            ? new RollbackCheckpoints(folder.path().resolve(RollbackCheckpoints.FOLDER)).lend(files)
             : List.of();
     return new HistoryListing(
         ChangeFiles.list(changes),
@@ -62,7 +62,7 @@ record HistoryListing(
     Decoder in = new Decoder(reply);
     return new HistoryListing(
         ChangeFiles.decode(in.bytes()),
-        in.list(KeptStates.Lent::decode),
+        in.list(RollbackCheckpoints.Lent::decode),
         in.list(Loans.Item::decode),
         in.list(Lenders.Source::decode),
         in.hasMore() ? in.list(BackupMarks.Mark::decode) : List.of());

@@ -2,9 +2,9 @@ package dev.hindsight.replica;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.FirstEra;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Outcome;
@@ -43,7 +43,7 @@ final class HostedShard {
   /** One incarnation and its open folder. */
   record Life(Replica replica, LocalShard disk) {}
 
-  private final Surroundings world;
+  private final ReplicaContext world;
   private final ShardFolders folders;
   private final LongSupplier keepersFirstEra;
   private final BooleanSupplier otherHalfGoesFirst;
@@ -62,7 +62,7 @@ final class HostedShard {
   private long eraOfLastLife;
 
   HostedShard(
-      Surroundings world,
+      ReplicaContext world,
       ShardFolders folders,
       LongSupplier keepersFirstEra,
       BooleanSupplier otherHalfGoesFirst,
@@ -166,7 +166,7 @@ final class HostedShard {
     long restMillis = 0;
     while (!completes(stopping, restMillis)) {
       try {
-        return unlessStopped(Admission.ask(world, layout(), shard, nonce));
+        return unlessStopped(OpenPermission.ask(world, layout(), shard, nonce));
       } catch (HindsightException refusal) {
         if (refusal.code() == ErrorCode.CONFLICT) {
           throw refusal;
@@ -190,26 +190,27 @@ final class HostedShard {
 
   /** Sees to it that the folder holds nothing but what this life may serve. */
   private void claimFolder(Layout known, Outcome.Incarnation granted) throws IOException {
-    History history = granted.history();
-    Provenance wanted = Provenance.of(known, shard, world.network().self(), history);
+    Timeline timeline = granted.timeline();
+    Provenance wanted = Provenance.of(known, shard, world.network().self(), timeline);
     long keepers = keepersFirstEra.getAsLong();
-    if (FirstEra.differ(keepers, history.firstEra())) {
+    if (FirstEra.differ(keepers, timeline.firstEra())) {
       // A folder that names no cluster came with the keeper's files.
       label(keepers);
     }
-    folders.setAsideIfForeign(shard, history.firstEra());
+    folders.setAsideIfForeign(shard, timeline.firstEra());
     if (holdsLegacyDroppedCommit()) {
       folders.setAside(shard);
     }
-    long shared = lastSharedCommit(history);
-    if (folders.isLeftBehind(shard, known, history)
+    long shared = lastSharedCommit(timeline);
+    if (folders.isLeftBehind(shard, known, timeline)
         || (shared < Long.MAX_VALUE && shared < folders.lastCommit(shard))) {
       // A layout does not say which history it is of.
       Catalog catalog = unlessStopped(world.ledger().snapshot());
-      if (catalog.history().name() != history.name() || catalog.layout().epoch() != known.epoch()) {
+      if (catalog.timeline().name() != timeline.name()
+          || catalog.layout().epoch() != known.epoch()) {
         throw new HindsightException(ErrorCode.NOT_READY, "the layout has changed");
       }
-      folders.rewind(shard, known, history, shared);
+      folders.rewind(shard, known, timeline, shared);
     } else if (shared == Long.MAX_VALUE && folders.has(shard)) {
       requireNoLostCommit(known.shard(shard), granted);
     }
@@ -227,17 +228,17 @@ final class HostedShard {
    * folder may be another cluster's. A folder that is only ahead stays in place for the salvage.
    */
   private void requireNoLostCommit(Shard placed, Outcome.Incarnation granted) throws IOException {
-    History history = granted.history();
+    Timeline timeline = granted.timeline();
     long firstEra = folders.of(shard).firstEra();
-    boolean isOwn = firstEra != FirstEra.UNKNOWN && firstEra == history.firstEra();
+    boolean isOwn = firstEra != FirstEra.UNKNOWN && firstEra == timeline.firstEra();
     boolean ahead = folders.lastCommit(shard) > granted.lastCommit();
     // The parts of a split shard have gone on from its last commit.
     boolean diverged =
         (ahead && isOwn && placed.retired() && !placed.isDropped())
             || (ahead && LostCommits.skip(folders.of(shard).links(), granted.lastCommit()))
-            || hasDiverged(placed, history, isOwn);
+            || hasDiverged(placed, timeline, isOwn);
     // Only a cold start can lose a commit. Without one, some file is not this folder's own.
-    boolean mayHaveLost = history.eras().size() > 1;
+    boolean mayHaveLost = timeline.eras().size() > 1;
     boolean fences =
         (diverged || ahead) && isOwn && mayHaveLost && !hasFenced && !placed.isDropped();
     if (fences) {
@@ -254,7 +255,7 @@ final class HostedShard {
     }
   }
 
-  private boolean hasDiverged(Shard placed, History history, boolean isOwn) {
+  private boolean hasDiverged(Shard placed, Timeline timeline, boolean isOwn) {
     List<ShardCommits.Link> own = folders.of(shard).links();
     if (own.isEmpty()) {
       return false;
@@ -262,15 +263,15 @@ final class HostedShard {
     long last = own.getLast().version();
     long forgotten =
         unlessStopped(world.ledger().commits(shard, last, Long.MAX_VALUE, 0)).truncatedThrough();
-    LostCommits commits = new LostCommits(placed, history, own);
+    LostCommits commits = new LostCommits(placed, timeline, own);
     if (last > forgotten) {
       ShardCommits known =
           unlessStopped(world.ledger().commits(shard, forgotten, Long.MAX_VALUE, 0));
-      if (known.history() == history.name() && commits.differFrom(known)) {
+      if (known.history() == timeline.name() && commits.differFrom(known)) {
         return true;
       }
     }
-    boolean ranThroughAColdStart = eraOfLastLife != 0 && eraOfLastLife != history.era();
+    boolean ranThroughAColdStart = eraOfLastLife != 0 && eraOfLastLife != timeline.era();
     return (last < forgotten || !isOwn || ranThroughAColdStart)
         && commits.differFrom(new PeerFiles(world.network()));
   }
@@ -282,14 +283,14 @@ final class HostedShard {
   }
 
   /** Past all, unless the folder is of another history. */
-  private long lastSharedCommit(History history) {
+  private long lastSharedCommit(Timeline timeline) {
     ShardFolder folder = folders.of(shard);
     Provenance found = folder.provenance();
-    if (found == null || found.history() == history.name()) {
+    if (found == null || found.history() == timeline.name()) {
       return Long.MAX_VALUE;
     }
     return unlessStopped(
-        new CommonPast(world.ledger(), shard, history, folder.flushedVersion(), found.mirror())
+        new CommonPast(world.ledger(), shard, timeline, folder.flushedVersion(), found.mirror())
             .end(folder.links()));
   }
 
@@ -309,15 +310,15 @@ final class HostedShard {
     trouble = "opening";
     Layout known = layout();
     claimFolder(known, granted);
-    eraOfLastLife = granted.history().era();
+    eraOfLastLife = granted.timeline().era();
     try (LocalShard disk =
         new LocalShard(
             folders.of(shard).path(),
             known.shard(shard),
-            granted.history().name(),
+            granted.timeline().name(),
             world.network())) {
       if (disk.applied() <= granted.lastCommit()) {
-        tidy(() -> label(granted.history().firstEra()));
+        tidy(() -> label(granted.timeline().firstEra()));
       }
       Replica replica = begin(new Replica(world, known, shard, disk, granted), disk);
       try {
@@ -328,14 +329,14 @@ final class HostedShard {
                 folders.of(shard),
                 new Life(replica, disk),
                 nonce,
-                granted.history().era());
+                granted.timeline().era());
         // Replicas that start together would otherwise all call on the ledger at once.
         long wait = ThreadLocalRandom.current().nextLong(ROUND_MILLIS);
         for (; !completes(replica.ended(), wait); wait = ROUND_MILLIS) {
           replica.tick();
           watch.tick(layout());
           maintain(disk, replica);
-          tidy(() -> label(granted.history().firstEra()));
+          tidy(() -> label(granted.timeline().firstEra()));
         }
         return disk.failure().getNow(replica.ended().join());
       } finally {

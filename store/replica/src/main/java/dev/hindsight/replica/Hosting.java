@@ -8,8 +8,8 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Keeper;
-import dev.hindsight.ledger.keeper.Notes;
-import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
+import dev.hindsight.ledger.keeper.LogState;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ final class Hosting implements AutoCloseable {
   private static final long LAYOUT_WAIT_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 100;
 
-  private final Surroundings world;
+  private final ReplicaContext world;
   private final ShardFolders folders;
   private final Keeper keeper;
   private final SplitParents parents;
@@ -46,7 +46,7 @@ final class Hosting implements AutoCloseable {
   /** Ends the running wait for a new layout, if that is a long one. */
   private volatile CompletableFuture<Boolean> doubt = new CompletableFuture<>();
 
-  Hosting(Surroundings world, ShardFolders folders, Keeper keeper) {
+  Hosting(ReplicaContext world, ShardFolders folders, Keeper keeper) {
     this.world = world;
     this.folders = folders;
     this.keeper = keeper;
@@ -60,8 +60,8 @@ final class Hosting implements AutoCloseable {
   /** What it waits for, or nothing once all its shards serve and its keeper counts. */
   String awaited() {
     Layout layout = followed;
-    Notes notes = keeper.notes();
-    if (layout == null || notes == null) {
+    KeeperMetadata metadata = keeper.metadata();
+    if (layout == null || metadata == null) {
       return "the ledger";
     }
     List<String> awaited = new ArrayList<>();
@@ -75,7 +75,7 @@ final class Hosting implements AutoCloseable {
       }
     }
     if (awaited.isEmpty()
-        && notes.standing() != Standing.CURRENT
+        && metadata.logState() != LogState.CURRENT
         && Roster.of(layout, 0).keepers().values().stream()
             .anyMatch(keepers -> keepers.contains(world.network().self()))) {
       return "the ledger's log, which it keeps";
@@ -168,7 +168,7 @@ final class Hosting implements AutoCloseable {
             layout.epoch() > epoch() || doubt.isDone()
                 ? RETRY_MILLIS
                 : Math.min(4 * waitMillis, LAYOUT_WAIT_MILLIS);
-        if (keeper.notes() == null) {
+        if (keeper.metadata() == null) {
           Fiber.await(keeper.open());
         }
         if (layout.epoch() < epoch()) {
@@ -344,7 +344,7 @@ final class Hosting implements AutoCloseable {
           if (get(shard.id()) == null) {
             // A crash leaves the last changes in a file that is not listed.
             ChangeParts.sealIn(
-                ChangeLog.folderIn(folders.of(shard.id()).path(), catalog.history().name()));
+                ChangeLog.folderIn(folders.of(shard.id()).path(), catalog.timeline().name()));
           }
         });
     return successors.takeOver(shard);
@@ -354,9 +354,9 @@ final class Hosting implements AutoCloseable {
   private boolean hasHistory(Shard shard, Catalog catalog) {
     Provenance found = folders.of(shard.id()).provenance();
     return found != null
-        && found.history() == catalog.history().name()
+        && found.history() == catalog.timeline().name()
         && found.shard().isIn(catalog.layout())
-        && !folders.isForeign(shard.id(), catalog.history().firstEra());
+        && !folders.isForeign(shard.id(), catalog.timeline().firstEra());
   }
 
   private synchronized void stop(int shard) {
@@ -371,8 +371,8 @@ final class Hosting implements AutoCloseable {
 
   private void dispose(Shard shard, Catalog catalog) throws IOException {
     int id = shard.id();
-    if (folders.isForeign(id, catalog.history().firstEra())) {
-      unlessClosed(() -> folders.setAsideIfForeign(id, catalog.history().firstEra()));
+    if (folders.isForeign(id, catalog.timeline().firstEra())) {
+      unlessClosed(() -> folders.setAsideIfForeign(id, catalog.timeline().firstEra()));
       return;
     }
     Disposal disposal = new Disposal(world, catalog, shard, folders.of(id).provenance());
@@ -383,7 +383,7 @@ final class Hosting implements AutoCloseable {
     long commit = folders.lastCommit(id);
     boolean covered = commit <= catalog.version();
     if (shard.isSalvaged()
-        || folders.isLeftBehind(id, catalog.layout(), catalog.history())
+        || folders.isLeftBehind(id, catalog.layout(), catalog.timeline())
         || (covered && commit > catalog.lastCommit(id))) {
       unlessClosed(() -> folders.setAside(id));
     } else if (covered && Fiber.await(disposal.mayDelete())) {

@@ -22,7 +22,7 @@ final class ImpactSurvey {
   /** A write that no replica of some shard has measured stays unsure. */
   private static final int MOST_ROUNDS_BETWEEN = 256;
 
-  private final KeptStates kept;
+  private final RollbackCheckpoints kept;
   private final PeerFiles peers;
   private final long history;
   private final Executor threads;
@@ -33,7 +33,7 @@ final class ImpactSurvey {
 
   private int rounds;
 
-  ImpactSurvey(KeptStates kept, PeerFiles peers, long history, Executor threads) {
+  ImpactSurvey(RollbackCheckpoints kept, PeerFiles peers, long history, Executor threads) {
     this.kept = kept;
     this.peers = peers;
     this.history = history;

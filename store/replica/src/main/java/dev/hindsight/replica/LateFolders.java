@@ -2,7 +2,7 @@ package dev.hindsight.replica;
 
 import dev.hindsight.core.Folders;
 import dev.hindsight.ledger.ShardCommits.Link;
-import dev.hindsight.replica.Remains.FoundReplica;
+import dev.hindsight.replica.RecoverableFiles.FoundReplica;
 import dev.hindsight.wire.Network;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -59,11 +59,11 @@ final class LateFolders {
   }
 
   private static FencedStore settingAside(List<FoundReplica> folders, FencedStore found) {
-    Map<String, Remains> remains = new TreeMap<>(found.remains());
+    Map<String, RecoverableFiles> remains = new TreeMap<>(found.remains());
     remains.replaceAll(
         (_, node) ->
-            new Remains(
-                node.notes(),
+            new RecoverableFiles(
+                node.metadata(),
                 node.logs(),
                 node.shards().stream()
                     .map(folder -> folders.contains(folder) ? folder.asSetAside() : folder)

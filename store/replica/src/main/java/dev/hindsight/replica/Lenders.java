@@ -1,10 +1,10 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.SealedFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -42,7 +42,7 @@ final class Lenders {
    */
   Lenders(Path folder) {
     this.folder = folder;
-    in(folder).forEach(source -> sinceNanos.put(source, Clock.nanos()));
+    in(folder).forEach(source -> sinceNanos.put(source, ScaledTime.nanos()));
   }
 
   /** Reads the list of any folder. Damage loses no history, since each lender offers its own. */
@@ -58,13 +58,13 @@ final class Lenders {
     return sinceNanos.isEmpty();
   }
 
-  /** Each with the {@link Clock}'s time at which it was last added. */
+  /** Each with the {@link ScaledTime}'s time at which it was last added. */
   Map<Source, Long> all() {
     return Map.copyOf(sinceNanos);
   }
 
   synchronized void add(Source source) throws IOException {
-    sinceNanos.put(source, Clock.nanos());
+    sinceNanos.put(source, ScaledTime.nanos());
     save();
   }
 

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's folder: {@link DataFolders data}, the {@link StagingLog}, the {@link RetainedHistory}
- * and the {@link SegmentShelf}.
+ * and the {@link StagedSegments}.
  */
 final class LocalShard implements ShardDisk, AutoCloseable {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
@@ -45,7 +45,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private final PeerFiles peers;
   private final CompletableFuture<HindsightException> failure = new CompletableFuture<>();
   private final Loans loans = new Loans();
-  private final SegmentShelf shelf;
+  private final StagedSegments shelf;
   private final DataFolders data;
   private final StagingLog log;
   private final RetainedHistory past;
@@ -70,7 +70,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
 
     this.folder = folder;
     peers = new PeerFiles(network);
-    shelf = new SegmentShelf(folder.resolve(SegmentShelf.FOLDER), shard.id(), peers);
+    shelf = new StagedSegments(folder.resolve(StagedSegments.FOLDER), shard.id(), peers);
     Folders.delete(folder.resolve("readings"));
     past = new RetainedHistory(folder, shard, history, peers, this::applied, threads);
     data = new DataFolders(folder, shard, failure::complete, past.changes::save);

@@ -1,7 +1,7 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param own the commits in the folder's log, oldest first
  */
-record LostCommits(Shard shard, History history, List<Link> own) {
+record LostCommits(Shard shard, Timeline timeline, List<Link> own) {
   /** Each costs a call to every voter. */
   private static final int MOST_SAMPLES = 4;
 
@@ -69,16 +69,18 @@ record LostCommits(Shard shard, History history, List<Link> own) {
 
   /** Only there can two branches part. */
   private boolean followsAColdStart(Link link) {
-    return history.eras().stream()
+    return timeline.eras().stream()
         .anyMatch(era -> link.previous() <= era.after() && era.after() < link.version());
   }
 
   private long objectors(Link link, List<String> voters, PeerFiles peers) {
     return peers
         .askAll(
-            voters, shard.id(), new ReplicaRequest.Pull(history.name(), link.previous(), List.of()))
+            voters,
+            shard.id(),
+            new ReplicaRequest.Pull(timeline.name(), link.previous(), List.of()))
         .stream()
-        .map(answer -> Pulled.decode(answer).commits())
+        .map(answer -> PullResponse.decode(answer).commits())
         .filter(commits -> !commits.isEmpty() && !commits.getFirst().link().equals(link))
         .count();
   }

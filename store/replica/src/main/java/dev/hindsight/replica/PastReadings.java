@@ -39,7 +39,7 @@ final class PastReadings implements AutoCloseable {
   private final Path folder;
   private final Shard shard;
   private final DataFolders data;
-  private final KeptStates kept;
+  private final RollbackCheckpoints kept;
   private final LongSupplier millis;
 
   /** Those that wait to be asked again. Whoever removes one owns it. */
@@ -47,7 +47,8 @@ final class PastReadings implements AutoCloseable {
 
   private volatile boolean closed;
 
-  PastReadings(Path folder, Shard shard, DataFolders data, KeptStates kept, LongSupplier millis) {
+  PastReadings(
+      Path folder, Shard shard, DataFolders data, RollbackCheckpoints kept, LongSupplier millis) {
     this.folder = folder;
     this.shard = shard;
     this.data = data;

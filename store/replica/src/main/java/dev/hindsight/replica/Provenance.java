@@ -1,8 +1,8 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.Map;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a shard's folder is of.
  *
- * @param history the name of the last one that it served
+ * @param timeline the name of the last one that it served
  * @param mirror whether it may have commits that their store does not hold
  */
 record Provenance(Identity shard, long history, boolean mirror) {
@@ -32,9 +32,9 @@ record Provenance(Identity shard, long history, boolean mirror) {
     }
   }
 
-  static Provenance of(Layout layout, int shard, String node, History history) {
+  static Provenance of(Layout layout, int shard, String node, Timeline timeline) {
     return new Provenance(
-        Identity.of(layout, shard), history.name(), layout.shard(shard).isMirror(node));
+        Identity.of(layout, shard), timeline.name(), layout.shard(shard).isMirror(node));
   }
 
   /**
@@ -43,21 +43,21 @@ record Provenance(Identity shard, long history, boolean mirror) {
    * @param noted null if the folder is from an earlier release, or its note is damaged
    */
   static boolean isLeftBehind(
-      @Nullable Provenance noted, int shard, long lastCommit, Layout layout, History history) {
-    return history.skipped(lastCommit)
-        || isOfAnotherShard(noted, shard, lastCommit, layout, history);
+      @Nullable Provenance noted, int shard, long lastCommit, Layout layout, Timeline timeline) {
+    return timeline.skipped(lastCommit)
+        || isOfAnotherShard(noted, shard, lastCommit, layout, timeline);
   }
 
   /** Whether not even its first commits are the shard's. */
   static boolean isOfAnotherShard(
-      @Nullable Provenance noted, int shard, long lastCommit, Layout layout, History history) {
+      @Nullable Provenance noted, int shard, long lastCommit, Layout layout, Timeline timeline) {
     if (noted == null) {
-      return history.isTooNewFor(shard, lastCommit);
+      return timeline.isTooNewFor(shard, lastCommit);
     }
     boolean related =
-        noted.history == history.name() || history.ancestry().replaced().contains(noted.history);
+        noted.history == timeline.name() || timeline.ancestry().replaced().contains(noted.history);
     return !noted.shard.isIn(layout)
-        || (!related && lastCommit >= history.ancestry().firstVersion());
+        || (!related && lastCommit >= timeline.ancestry().firstVersion());
   }
 
   /** See {@code Replicas.stores}. */

@@ -45,7 +45,7 @@ final class Recipients {
     }
     CompletableFuture<Void> over =
         CompletableFuture.allOf(synced.values().toArray(CompletableFuture<?>[]::new));
-    Runnable cancel = timers.after(SYNC_MILLIS, () -> over.complete(null));
+    Runnable cancel = timers.afterMillis(SYNC_MILLIS, () -> over.complete(null));
     return over.thenApply(
         _ -> {
           cancel.run();

@@ -45,11 +45,12 @@ final class Replica {
   /** Fewer cost less if each fetches its commits than if every commit is delivered at once. */
   private static final int MANY_READS_PER_TICK = 16;
 
-  private final Surroundings world;
+  private final ReplicaContext world;
   private final int shard;
   private final ShardDisk disk;
-  private final Serial serial = new Serial(failure -> end(HindsightException.of(failure)));
-  private final Backlog backlog;
+  private final SerialExecutor serial =
+      new SerialExecutor(failure -> end(HindsightException.of(failure)));
+  private final PendingCommits pendingCommits;
   private final Evictions evictions;
   private final ShardCatchUp catchUp;
   private final String store;
@@ -83,24 +84,25 @@ final class Replica {
   /** The last commit applied while serving, and otherwise -1. */
   private volatile long readable = -1;
 
-  /** See {@link Admission} for the incarnation, and {@link Provenance} for the disk. */
+  /** See {@link OpenPermission} for the incarnation, and {@link Provenance} for the disk. */
   Replica(
-      Surroundings world, Layout layout, int shard, ShardDisk disk, Outcome.Incarnation granted) {
+      ReplicaContext world, Layout layout, int shard, ShardDisk disk, Outcome.Incarnation granted) {
     this.world = world;
     this.shard = shard;
     this.disk = disk;
     incarnation = granted.incarnation();
     servesFrom = granted.lastCommit();
-    ancestry = granted.history().ancestry();
+    ancestry = granted.timeline().ancestry();
     Shard placed = layout.shard(shard);
     store = layout.store(placed.store()).name();
     mirror = placed.isMirror(world.network().self());
     votes = placed.voters().contains(world.network().self());
-    backlog = new Backlog(disk, world.timers());
-    backlog.allow(mirror ? Long.MAX_VALUE : 0);
-    evictions = new Evictions(world, backlog, serial, () -> passBarrier(placed.store()));
+    pendingCommits = new PendingCommits(disk, world.timers());
+    pendingCommits.allow(mirror ? Long.MAX_VALUE : 0);
+    evictions = new Evictions(world, pendingCommits, serial, () -> passBarrier(placed.store()));
     catchUp =
-        new ShardCatchUp(world, layout, shard, history(), disk, backlog, serial, new Progress());
+        new ShardCatchUp(
+            world, layout, shard, history(), disk, pendingCommits, serial, new Progress());
   }
 
   private final class Progress implements ShardCatchUp.Listener {
@@ -127,15 +129,15 @@ final class Replica {
   void start() {
     whileAlive(
         () -> {
-          if (backlog.applied() > servesFrom) {
+          if (pendingCommits.applied() > servesFrom) {
             end(
                 new HindsightException(
                     ErrorCode.UNSUPPORTED,
                     "it holds commit %d, but the ledger's last is %d: its folder is of another cluster, or the ledger and its keepers have lost data"
-                        .formatted(backlog.applied(), servesFrom)));
+                        .formatted(pendingCommits.applied(), servesFrom)));
             return;
           }
-          backlog.heardOf(servesFrom);
+          pendingCommits.heardOf(servesFrom);
           publish();
           catchUp.poll();
           catchUp.advance(true);
@@ -151,7 +153,7 @@ final class Replica {
    * other is not one that its own has replaced. It takes no lock.
    */
   boolean answers(long other) {
-    String objection = Admission.objection(world.notes().get(), store, history());
+    String objection = OpenPermission.objection(world.notes().get(), store, history());
     if (!objection.isEmpty()) {
       stop(new HindsightException(ErrorCode.NOT_READY, objection));
     } else if (other != history() && !ancestry.replaced().contains(other)) {
@@ -218,15 +220,15 @@ final class Replica {
   }
 
   private void publish() {
-    if (state == State.CATCHING_UP && backlog.applied() >= servesFrom && !syncing) {
+    if (state == State.CATCHING_UP && pendingCommits.applied() >= servesFrom && !syncing) {
       // Once this replica serves, another may fail: what it fetched must outlive a power cut by
       // then.
       syncing = true;
       serial.when(disk.syncCaughtUp(catchUp.peers()), _ -> serve(), _ -> syncing = false);
     }
     if (state == State.SERVING) {
-      readable = backlog.applied();
-      waits.applied(backlog.applied());
+      readable = pendingCommits.applied();
+      waits.applied(pendingCommits.applied());
       if (catchUp.carriedBytes() - reportedBytes >= REPORTED_EVERY_BYTES) {
         report();
       }
@@ -276,11 +278,11 @@ final class Replica {
   private void await(long commit, CompletableFuture<Void> caughtUp) {
     if (state != State.SERVING || waits.isFull()) {
       caughtUp.completeExceptionally(notReady());
-    } else if (backlog.applied() >= commit) {
+    } else if (pendingCommits.applied() >= commit) {
       caughtUp.complete(null);
     } else {
       waits.add(commit, world.timers().nowMillis(), caughtUp);
-      backlog.heardOf(commit);
+      pendingCommits.heardOf(commit);
       catchUp.advance(getsBatches);
     }
   }
@@ -309,11 +311,11 @@ final class Replica {
     if (state != State.SERVING || !hasApplied(waits.overdue())) {
       throw notReady();
     }
-    if (backlog.isFull()) {
+    if (pendingCommits.isFull()) {
       throw new HindsightException(
           ErrorCode.OVERLOADED, describe() + " holds too many uncommitted writes");
     }
-    backlog.hold(request.id(), request.batch());
+    pendingCommits.hold(request.id(), request.batch());
     CompletableFuture<Void> held = disk.stage(request.id(), request.batch(), catchUp.peers());
     disk.sync();
     catchUp.advance(false);
@@ -338,7 +340,7 @@ final class Replica {
   }
 
   private CompletableFuture<Void> sync() {
-    long applied = backlog.applied();
+    long applied = pendingCommits.applied();
     return disk.sync().thenRun(() -> durable.accumulateAndGet(applied, Math::max));
   }
 
@@ -374,14 +376,15 @@ final class Replica {
         });
   }
 
-  CompletableFuture<Pulled> pull(ReplicaRequest.Pull pull) {
+  CompletableFuture<PullResponse> pull(ReplicaRequest.Pull pull) {
     require(pull.history());
     return CompletableFuture.supplyAsync(
             () -> {
               if (state == State.ENDED) {
                 throw notReady();
               }
-              return new Pulled(backlog.applied(), mirror, List.of(), backlog.find(pull.wanted()));
+              return new PullResponse(
+                  pendingCommits.applied(), mirror, List.of(), pendingCommits.find(pull.wanted()));
             },
             serial)
         .thenCompose(
@@ -391,7 +394,8 @@ final class Replica {
                     : disk.history(pull.afterVersion())
                         .thenApply(
                             commits ->
-                                new Pulled(known.applied(), mirror, commits, known.staged())));
+                                new PullResponse(
+                                    known.applied(), mirror, commits, known.staged())));
   }
 
   void place(Layout layout) {
@@ -421,9 +425,11 @@ final class Replica {
           if (answers(history())) {
             publish();
             evictions.sweep();
-            boolean stalled = appliedAtTick == backlog.applied() && backlog.holdsBatches();
-            boolean streaming = getsBatches && appliedAtTick != backlog.applied() && reported >= 0;
-            appliedAtTick = backlog.applied();
+            boolean stalled =
+                appliedAtTick == pendingCommits.applied() && pendingCommits.holdsBatches();
+            boolean streaming =
+                getsBatches && appliedAtTick != pendingCommits.applied() && reported >= 0;
+            appliedAtTick = pendingCommits.applied();
             // A report costs a sync and a command. A busy shard also reports by its bytes.
             skippedReport = streaming && !skippedReport;
             if (!skippedReport) {
@@ -437,7 +443,7 @@ final class Replica {
   }
 
   private void report() {
-    long version = backlog.applied();
+    long version = pendingCommits.applied();
     if (reporting || version == reported) {
       return;
     }

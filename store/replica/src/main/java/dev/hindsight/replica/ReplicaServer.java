@@ -10,7 +10,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.keeper.Keeper;
 import dev.hindsight.ledger.keeper.Replicas;
-import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.StatusReport;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -70,7 +70,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
             Keeper.USUAL_LOG_BYTES);
     hosting =
         new Hosting(
-            new Surroundings(network, ledger, Timers.SYSTEM, keeper::notes), folders, keeper);
+            new ReplicaContext(network, ledger, Timers.SYSTEM, keeper::metadata), folders, keeper);
     watch = new DiskWatch(folder);
   }
 
@@ -139,7 +139,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
           Map<Integer, Long> applied = new TreeMap<>();
           folders
               .versionNotedByEarlierRelease()
-              .ifPresent(version -> applied.put(Report.NO_SHARD, version));
+              .ifPresent(version -> applied.put(StatusReport.NO_SHARD, version));
           for (int shard : folders.ids()) {
             HostedShard.Life life = findLife(shard);
             if (!folders.isForeign(shard, keeper.firstEra())) {
@@ -311,15 +311,15 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
           keeper
               .open()
               .thenCompose(
-                  notes ->
+                  metadata ->
                       Blocking.call(
                           ASIDE,
                           () -> {
                             setForeignFoldersAside();
-                            return Remains.find(self, folders, store, notes).encode();
+                            return RecoverableFiles.find(self, folders, store, metadata).encode();
                           }));
       case ReplicaRequest.ReadRemains read ->
-          Blocking.call(ASIDE, () -> Remains.read(folders, read));
+          Blocking.call(ASIDE, () -> RecoverableFiles.read(folders, read));
       case ReplicaRequest.ListChangeFiles(long history, long through) -> {
         requireWholeIfSplit(shard);
         yield afterSealing(
@@ -329,7 +329,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
           afterSealing(
               shard, through, () -> HistoryListing.of(lentFolder(shard), history).encode());
       case ReplicaRequest.ReadStateFile read ->
-          Blocking.call(ASIDE, () -> KeptStates.read(lentFolder(shard).path(), read));
+          Blocking.call(ASIDE, () -> RollbackCheckpoints.read(lentFolder(shard).path(), read));
       case ReplicaRequest.HandOver _ ->
           Blocking.call(ASIDE, () -> new Encoder(8).bool(hosting.handOver()).toBytes());
       case ReplicaRequest.ReadChangeFile read ->
@@ -467,7 +467,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
         return replica.probe().thenApply(ReplicaServer::encode);
       }
       case ReplicaRequest.Pull pull -> {
-        return replica.pull(pull).thenApply(Pulled::encode);
+        return replica.pull(pull).thenApply(PullResponse::encode);
       }
       case ReplicaRequest.Discard discard -> replica.discard(discard);
       default -> throw new IllegalArgumentException("a request for files: " + request);

@@ -20,20 +20,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * What a replica keeps of its shard's past: the {@link ChangeLog} and the {@link KeptStates}.
- * Neither can be made again from the data, so both are scrubbed, and fetched from other folders
- * where they are missing. Methods do not block, unless they say so.
+ * What a replica keeps of its shard's past: the {@link ChangeLog} and the {@link
+ * RollbackCheckpoints}. Neither can be made again from the data, so both are scrubbed, and fetched
+ * from other folders where they are missing. Methods do not block, unless they say so.
  */
 final class RetainedHistory {
   /** Whoever wants a pass of the backfill waits so long for it. */
   private static final long PASS_WAIT_MILLIS = 1_000;
 
   final ChangeLog changes;
-  final KeptStates kept;
+  final RollbackCheckpoints kept;
   final HistoryBackfill backfill;
   final ImpactSurvey survey;
   private final ChangeBudget budget;
-  private final KeptScrub scrub;
+  private final CheckpointScrubber scrub;
   private final Shard shard;
   private final Executor threads;
   private volatile boolean stopped;
@@ -50,18 +50,18 @@ final class RetainedHistory {
     this.threads = threads;
     budget = new ChangeBudget(folder.toFile());
     changes = new ChangeLog(folder, shard, history, budget, threads);
-    kept = new KeptStates(folder.resolve(KeptStates.FOLDER));
+    kept = new RollbackCheckpoints(folder.resolve(RollbackCheckpoints.FOLDER));
     backfill =
         new HistoryBackfill(
             new HistoryFetcher(changes, kept, history, peers), shard.id(), applied, threads);
     survey = new ImpactSurvey(kept, peers, history, threads);
-    scrub = new KeptScrub(kept, backfill::hurry);
+    scrub = new CheckpointScrubber(kept, backfill::hurry);
   }
 
   /** Applies a commit to a store, and keeps its history. It blocks unless the commit is small. */
   void apply(Commit commit, ShardChange change, BulkMark mark, ShardStore store) {
     long version = commit.link().version();
-    boolean large = KeptStates.isDue(store, change.clearedGraphs(), mark);
+    boolean large = RollbackCheckpoints.isDue(store, change.clearedGraphs(), mark);
     if (large) {
       kept.keep(store, version);
     }
@@ -94,7 +94,7 @@ final class RetainedHistory {
   CompletableFuture<byte[]> read(ReplicaRequest.ReadChanges request) {
     return read(
         () -> {
-          try (PageTurn turn = new PageTurn()) {
+          try (PagePermit turn = new PagePermit()) {
             if (!turn.tryTake()) {
               throw new HindsightException(
                   ErrorCode.OVERLOADED, "too many are reading its changes");
@@ -107,7 +107,7 @@ final class RetainedHistory {
   CompletableFuture<byte[]> read(ReplicaRequest.ReadChangedQuads request) {
     return read(
         () -> {
-          try (PageTurn turn = new PageTurn()) {
+          try (PagePermit turn = new PagePermit()) {
             return changes.read(request, turn).encode();
           }
         });

@@ -19,7 +19,7 @@ import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.SharedKeys;
 import dev.hindsight.ledger.log.Position;
-import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.ledger.state.KeeperMembership;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.Writer;
@@ -230,7 +230,7 @@ public final class Salvage {
     boolean forked =
         lost.stream()
             .allMatch(
-                each -> each.catalog().history().name() != present.catalog().history().name());
+                each -> each.catalog().timeline().name() != present.catalog().timeline().name());
     // Nor can it if an old log's tail has taken the versions that a later era gave to others.
     boolean distinct = lost.stream().noneMatch(each -> each.reusesVersionsOf(present.catalog()));
     return new Findings(
@@ -353,7 +353,7 @@ public final class Salvage {
 
   /** A node that is silent now stays listed, so that its writes are not passed over. */
   private FencedStore listedAnew(FencedStore before) throws IOException {
-    Map<String, Remains> remains = new TreeMap<>(before.remains());
+    Map<String, RecoverableFiles> remains = new TreeMap<>(before.remains());
     remains.putAll(survey.get().remains());
     return withLateFolders(new FencedStore(name, before.present(), remains));
   }
@@ -367,8 +367,8 @@ public final class Salvage {
         writes.save(branch, staying);
       }
     }
-    for (Remains.FoundReplica late :
-        lost.isEmpty() ? found.setAsideInThisHistory() : List.<Remains.FoundReplica>of()) {
+    for (RecoverableFiles.FoundReplica late :
+        lost.isEmpty() ? found.setAsideInThisHistory() : List.<RecoverableFiles.FoundReplica>of()) {
       writes.save(late);
     }
     return writes;
@@ -390,7 +390,7 @@ public final class Salvage {
                   name, exportedShards.stream().map(Shard::voters).toList())));
       fenced = settled();
     }
-    if (fenced.fencing() != Keeping.Fencing.SALVAGING || fenced.hasOpenFence()) {
+    if (fenced.fencing() != KeeperMembership.Fencing.SALVAGING || fenced.hasOpenFence()) {
       decide(export, true);
     }
     // The store takes no write until it is loaded, so no repeat can come between.
@@ -418,7 +418,7 @@ public final class Salvage {
     WriteId id =
         new WriteId(Fiber.await(ledger.snapshot()).version(), new SecureRandom().nextLong(), 0);
     FencedStore now = survey.get();
-    if (now.present().catalog().history().name() != fenced.present().catalog().history().name()
+    if (now.present().catalog().timeline().name() != fenced.present().catalog().timeline().name()
         || !now.present().writesAfter(fenced.present().catalog().version(), false).isEmpty()) {
       throw new HindsightException(
           ErrorCode.CONFLICT,

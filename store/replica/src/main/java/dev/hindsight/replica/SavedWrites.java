@@ -3,7 +3,7 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
-import dev.hindsight.replica.Remains.FoundReplica;
+import dev.hindsight.replica.RecoverableFiles.FoundReplica;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;
@@ -65,7 +65,7 @@ public final class SavedWrites {
     try {
       Folders.create(work);
       Content own = contentOf(leaving, shared, Long.MAX_VALUE);
-      String name = "version-" + last + "-of-history-" + leaving.catalog().history().name();
+      String name = "version-" + last + "-of-history-" + leaving.catalog().timeline().name();
       Optional<List<Path>> base = commonContent(leaving, staying, shared);
       save(
           name,

@@ -1,6 +1,6 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,7 +38,7 @@ final class ScrubSchedule {
 
   private final SequencedMap<Object, Path> turn = new LinkedHashMap<>();
 
-  private long beganNanos = Clock.nanos() - ROUND.toNanos();
+  private long beganNanos = ScaledTime.nanos() - ROUND.toNanos();
   private CompletableFuture<Void> round = CompletableFuture.completedFuture(null);
 
   /**
@@ -51,8 +51,8 @@ final class ScrubSchedule {
 
   /** Starts a round in the background, if one is due. For one thread at a time. */
   void advance(Executor threads) {
-    if (Clock.nanos() - beganNanos >= ROUND.toNanos() && round.isDone()) {
-      beganNanos = Clock.nanos();
+    if (ScaledTime.nanos() - beganNanos >= ROUND.toNanos() && round.isDone()) {
+      beganNanos = ScaledTime.nanos();
       round = Blocking.run(threads, () -> checker.accept(takeDue()));
     }
   }
@@ -76,7 +76,7 @@ final class ScrubSchedule {
       Path path = next.getValue();
       List<File> files =
           Stream.concat(Stream.of(path), SharedDisk.children(path)).map(Path::toFile).toList();
-      Seen now = new Seen(files.stream().mapToLong(File::lastModified).sum(), Clock.nanos());
+      Seen now = new Seen(files.stream().mapToLong(File::lastModified).sum(), ScaledTime.nanos());
       Seen last = checked.get(next.getKey());
       if (last == null || last.stamp != now.stamp || now.nanos - last.nanos > DAY_NANOS) {
         checked.put(next.getKey(), now);

@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Commits normally come as deliveries, in order, so a gap among those is fetched at once. Unless
  * it is a mirror, it applies only what the store is known to hold. Every method runs on the
- * replica's {@link Serial}.
+ * replica's {@link SerialExecutor}.
  */
 final class ShardCatchUp {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCatchUp.class);
@@ -55,10 +55,10 @@ final class ShardCatchUp {
   /** The member that is asked may itself be a moment behind the reader who is waiting. */
   private static final long LEDGER_WAIT_MILLIS = 100;
 
-  private final Surroundings world;
+  private final ReplicaContext world;
   private final ShardDisk disk;
-  private final Backlog backlog;
-  private final Serial serial;
+  private final PendingCommits pendingCommits;
+  private final SerialExecutor serial;
   private final Listener listener;
   private final long history;
   private final int shardId;
@@ -78,19 +78,19 @@ final class ShardCatchUp {
   private boolean stopped;
 
   ShardCatchUp(
-      Surroundings world,
+      ReplicaContext world,
       Layout layout,
       int shardId,
       long history,
       ShardDisk disk,
-      Backlog backlog,
-      Serial serial,
+      PendingCommits pendingCommits,
+      SerialExecutor serial,
       Listener listener) {
     this.world = world;
     this.layout = layout;
     this.shardId = shardId;
     this.disk = disk;
-    this.backlog = backlog;
+    this.pendingCommits = pendingCommits;
     this.serial = serial;
     this.listener = listener;
     this.history = history;
@@ -102,7 +102,7 @@ final class ShardCatchUp {
     peers = new ArrayList<>(next.shard(shardId).nodes());
     peers.remove(world.network().self());
     peers = List.copyOf(peers);
-    backlog.heardOf(next.shard(shardId).bornVersion());
+    pendingCommits.heardOf(next.shard(shardId).bornVersion());
   }
 
   List<String> peers() {
@@ -121,20 +121,20 @@ final class ShardCatchUp {
   void take(List<Delivery.Item> delivered) {
     for (Delivery.Item item : delivered) {
       ShardCommits.Link link = item.link();
-      boolean hasRoom = !backlog.isFull() || link.previous() == backlog.applied();
-      backlog.learn(link, hasRoom ? batchIn(item.carried()) : null);
-      backlog.allow(link.version());
+      boolean hasRoom = !pendingCommits.isFull() || link.previous() == pendingCommits.applied();
+      pendingCommits.learn(link, hasRoom ? batchIn(item.carried()) : null);
+      pendingCommits.allow(link.version());
     }
     applyAll();
-    advance(backlog.applied() < delivered.getLast().link().version());
+    advance(pendingCommits.applied() < delivered.getLast().link().version());
   }
 
   private void applyAll() {
-    long before = backlog.applied();
-    for (Commit commit; mayWork() && (commit = backlog.next()) != null; ) {
+    long before = pendingCommits.applied();
+    for (Commit commit; mayWork() && (commit = pendingCommits.next()) != null; ) {
       apply(commit);
     }
-    if (backlog.applied() > before) {
+    if (pendingCommits.applied() > before) {
       progressed();
     }
   }
@@ -142,7 +142,7 @@ final class ShardCatchUp {
   /** Applies all that can be applied, and sees to it that the rest is fetched. */
   void advance(boolean urgent) {
     applyAll();
-    if (!backlog.isBehind()) {
+    if (!pendingCommits.isBehind()) {
       return;
     }
     if (urgent && mayWork()) {
@@ -163,12 +163,12 @@ final class ShardCatchUp {
   private void apply(Commit commit) {
     CompletableFuture<Void> applying = disk.apply(commit, peers);
     if (applying.isDone() && !applying.isCompletedExceptionally()) {
-      backlog.applied(commit.link());
+      pendingCommits.applied(commit.link());
       return;
     }
     await(
         applying,
-        () -> backlog.applied(commit.link()),
+        () -> pendingCommits.applied(commit.link()),
         failure -> {
           // Peers that have dropped a load's files hold its quads in their data.
           if (failure.code() == ErrorCode.NOT_FOUND && !peers.isEmpty()) {
@@ -179,8 +179,8 @@ final class ShardCatchUp {
 
   private void copy(String node, int source, long leastVersion) {
     ReplicaRequest.Borrow request =
-        new ReplicaRequest.Borrow(history, leastVersion, backlog.allowed());
-    await(disk.copy(node, source, request), () -> backlog.jump(disk.applied()), _ -> {});
+        new ReplicaRequest.Borrow(history, leastVersion, pendingCommits.allowed());
+    await(disk.copy(node, source, request), () -> pendingCommits.jump(disk.applied()), _ -> {});
   }
 
   private void await(
@@ -208,11 +208,11 @@ final class ShardCatchUp {
 
   private void fetch() {
     Shard shard = layout.shard(shardId);
-    if (backlog.applied() < shard.bornVersion() && shard.parent() != Shard.NO_PARENT) {
+    if (pendingCommits.applied() < shard.bornVersion() && shard.parent() != Shard.NO_PARENT) {
       inherit(shard);
-    } else if (backlog.knowsNextLink() || backlog.applied() < truncatedThrough) {
+    } else if (pendingCommits.knowsNextLink() || pendingCommits.applied() < truncatedThrough) {
       askPeer();
-      if (backlog.awaitsHolding()) {
+      if (pendingCommits.awaitsHolding()) {
         // Peers that get batches may not have heard it either.
         askLedger(LEDGER_WAIT_MILLIS, true);
       }
@@ -226,24 +226,25 @@ final class ShardCatchUp {
       return;
     }
     retryDue = true;
-    long before = backlog.applied();
-    world.timers().after(retryMillis, () -> serial.execute(() -> retry(before)));
+    long before = pendingCommits.applied();
+    world.timers().afterMillis(retryMillis, () -> serial.execute(() -> retry(before)));
   }
 
   private void retry(long appliedBefore) {
     retryDue = false;
     resting = false;
-    boolean stuck = backlog.isBehind() && backlog.applied() == appliedBefore && mayWork();
+    boolean stuck =
+        pendingCommits.isBehind() && pendingCommits.applied() == appliedBefore && mayWork();
     if (stuck) {
       retryMillis = Math.min(LAST_RETRY_MILLIS, 2 * retryMillis);
     }
     advance(stuck);
-    if (!stuck || !backlog.isBehind() || !mayWork()) {
+    if (!stuck || !pendingCommits.isBehind() || !mayWork()) {
       return;
     }
     // Whoever was asked first may be paused, or lack it.
     askLedger(LEDGER_WAIT_MILLIS, true);
-    if (!backlog.knowsNextLink()) {
+    if (!pendingCommits.knowsNextLink()) {
       askPeer();
     }
   }
@@ -258,7 +259,7 @@ final class ShardCatchUp {
       return;
     }
     askingLedger |= urgent;
-    long after = backlog.applied();
+    long after = pendingCommits.applied();
     serial.when(
         world.ledger().commits(shardId, after, Long.MAX_VALUE, waitMillis),
         state -> {
@@ -266,21 +267,21 @@ final class ShardCatchUp {
           if (stopped || !listener.believes(state)) {
             return;
           }
-          boolean knewNext = backlog.knowsNextLink();
+          boolean knewNext = pendingCommits.knowsNextLink();
           boolean truncated = state.truncatedThrough() > truncatedThrough;
           truncatedThrough = Math.max(truncatedThrough, state.truncatedThrough());
-          backlog.heardOf(state.lastCommit());
-          backlog.allow(state.held());
+          pendingCommits.heardOf(state.lastCommit());
+          pendingCommits.allow(state.held());
           state
               .links()
-              .forEach(link -> backlog.learn(link, batchIn(state.carried().get(link.id()))));
+              .forEach(link -> pendingCommits.learn(link, batchIn(state.carried().get(link.id()))));
           advance(
               urgent
                   && (truncated
-                      || backlog.applied() > after
-                      || (!knewNext && backlog.knowsNextLink())
-                      || backlog.next() != null));
-          backlog.orphans(state).forEach(listener::orphaned);
+                      || pendingCommits.applied() > after
+                      || (!knewNext && pendingCommits.knowsNextLink())
+                      || pendingCommits.next() != null));
+          pendingCommits.orphans(state).forEach(listener::orphaned);
         },
         _ -> askingLedger &= !urgent);
   }
@@ -301,13 +302,14 @@ final class ShardCatchUp {
     for (int tried = 0; tried < peers.size(); tried++) {
       String peer = nextPeer();
       if (pulling.add(peer)) {
-        long after = backlog.applied();
-        byte[] request = new ReplicaRequest.Pull(history, after, backlog.wanted()).encode(shardId);
+        long after = pendingCommits.applied();
+        byte[] request =
+            new ReplicaRequest.Pull(history, after, pendingCommits.wanted()).encode(shardId);
         serial.when(
             world
                 .network()
                 .call(peer, Service.REPLICA, request, PULL_MILLIS)
-                .thenApply(Pulled::decode),
+                .thenApply(PullResponse::decode),
             answer -> {
               pulling.remove(peer);
               if (!stopped) {
@@ -320,16 +322,16 @@ final class ShardCatchUp {
     }
   }
 
-  private void pulled(String peer, long after, Pulled answer) {
-    backlog.heardOf(answer.applied());
+  private void pulled(String peer, long after, PullResponse answer) {
+    pendingCommits.heardOf(answer.applied());
     if (!answer.mirror()) {
-      backlog.allow(answer.applied());
+      pendingCommits.allow(answer.applied());
     }
-    answer.commits().forEach(commit -> backlog.learn(commit.link(), commit.batch()));
-    if (backlog.applied() == after) {
-      answer.staged().forEach(staged -> backlog.hold(staged.id(), staged.batch()));
+    answer.commits().forEach(commit -> pendingCommits.learn(commit.link(), commit.batch()));
+    if (pendingCommits.applied() == after) {
+      answer.staged().forEach(staged -> pendingCommits.hold(staged.id(), staged.batch()));
     }
-    boolean helped = backlog.next() != null || backlog.applied() > after;
+    boolean helped = pendingCommits.next() != null || pendingCommits.applied() > after;
     if (helped) {
       peerTurn = peers.indexOf(peer);
     } else if (answer.applied() > after && answer.commits().isEmpty() && mayWork()) {

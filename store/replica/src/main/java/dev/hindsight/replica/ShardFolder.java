@@ -122,7 +122,7 @@ record ShardFolder(Path path) {
    * safe because none is ever written in place.
    */
   void copyTo(Path target, Predicate<LogEntry> wanted) throws IOException {
-    for (Path part : List.of(DataFolders.currentIn(path), path.resolve(SegmentShelf.FOLDER))) {
+    for (Path part : List.of(DataFolders.currentIn(path), path.resolve(StagedSegments.FOLDER))) {
       link(part, Folders.create(target).resolve(part.getFileName()));
     }
     List<LogParts.Encoded> entries = new ArrayList<>();

@@ -1,8 +1,8 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.FirstEra;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Folders;
@@ -87,25 +87,25 @@ final class ShardFolders {
   }
 
   /** See {@link Provenance#isLeftBehind}. Without a forced start, nothing is. */
-  boolean isLeftBehind(int shard, Layout layout, History history) throws IOException {
+  boolean isLeftBehind(int shard, Layout layout, Timeline timeline) throws IOException {
     finishRewind(shard);
     return has(shard)
-        && history.eras().stream().anyMatch(History.Era::isForced)
+        && timeline.eras().stream().anyMatch(Timeline.Era::isForced)
         && Provenance.isLeftBehind(
-            of(shard).provenance(), shard, lastCommit(shard), layout, history);
+            of(shard).provenance(), shard, lastCommit(shard), layout, timeline);
   }
 
   /**
    * Sets aside a folder that was left behind. If the commits that a history lacks are only in its
    * log, the next folder starts with the others, since every peer may have been left behind too.
    */
-  void rewind(int shard, Layout layout, History history, long lastShared) throws IOException {
-    LongPredicate lost = version -> version > lastShared || history.skipped(version);
+  void rewind(int shard, Layout layout, Timeline timeline, long lastShared) throws IOException {
+    LongPredicate lost = version -> version > lastShared || timeline.skipped(version);
     ShardFolder old = of(shard);
     Folders.delete(rewound(shard));
     if (!lost.test(old.flushedVersion())
         && !Provenance.isOfAnotherShard(
-            old.provenance(), shard, lastCommit(shard), layout, history)) {
+            old.provenance(), shard, lastCommit(shard), layout, timeline)) {
       old.copyTo(
           rewound(shard),
           entry ->

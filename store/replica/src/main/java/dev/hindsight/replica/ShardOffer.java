@@ -13,7 +13,7 @@ import java.util.List;
  *
  * @param dataFiles how many of the loan's first files are the data's own
  */
-record ShardOffer(Loans.Offer loan, int dataFiles, List<KeptStates.Lent> kept) {
+record ShardOffer(Loans.Offer loan, int dataFiles, List<RollbackCheckpoints.Lent> kept) {
   private record Widened(Checkpoint data, List<Path> files) implements Checkpoint {
     @Override
     public long version() {
@@ -31,10 +31,10 @@ record ShardOffer(Loans.Offer loan, int dataFiles, List<KeptStates.Lent> kept) {
     }
   }
 
-  static ShardOffer lend(Loans loans, Checkpoint data, boolean inRange, KeptStates states)
+  static ShardOffer lend(Loans loans, Checkpoint data, boolean inRange, RollbackCheckpoints states)
       throws IOException {
     List<Path> files = new ArrayList<>(data.files());
-    List<KeptStates.Lent> kept;
+    List<RollbackCheckpoints.Lent> kept;
     try {
       kept = states.lend(files);
     } catch (IOException | RuntimeException failure) {
@@ -55,6 +55,6 @@ record ShardOffer(Loans.Offer loan, int dataFiles, List<KeptStates.Lent> kept) {
   static ShardOffer decode(byte[] reply) {
     Decoder in = new Decoder(reply);
     return new ShardOffer(
-        Loans.Offer.decode(in.bytes()), in.natural(), in.list(KeptStates.Lent::decode));
+        Loans.Offer.decode(in.bytes()), in.natural(), in.list(RollbackCheckpoints.Lent::decode));
   }
 }

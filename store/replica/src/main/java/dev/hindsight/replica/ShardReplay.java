@@ -9,7 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.ShardCommits.Link;
-import dev.hindsight.replica.Remains.FoundReplica;
+import dev.hindsight.replica.RecoverableFiles.FoundReplica;
 import dev.hindsight.storage.Extract;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
@@ -313,7 +313,7 @@ final class ShardReplay {
 
   private static String nameOf(SegmentFile file) {
     return "%s/%s/%d"
-        .formatted(SegmentShelf.FOLDER, HexFormat.of().toHexDigits(file.load()), file.number());
+        .formatted(StagedSegments.FOLDER, HexFormat.of().toHexDigits(file.load()), file.number());
   }
 
   /** Fetches a load's files, and says whether some node had each of them sound. */

@@ -59,7 +59,7 @@ final class SharedDisk {
                 shard ->
                     Stream.concat(
                         DataFolders.storesIn(shard).map(ShardStore::oldVersionsIn),
-                        SegmentShelf.finishedIn(shard))));
+                        StagedSegments.finishedIn(shard))));
   }
 
   /** The room that will not: of the shards' data and kept states. */
@@ -70,7 +70,8 @@ final class SharedDisk {
             .flatMap(
                 shard ->
                     Stream.concat(
-                        DataFolders.storesIn(shard), children(shard.resolve(KeptStates.FOLDER))));
+                        DataFolders.storesIn(shard),
+                        children(shard.resolve(RollbackCheckpoints.FOLDER))));
     for (Path file : folders.flatMap(SharedDisk::children).filter(Files::isRegularFile).toList()) {
       try {
         sizes.put(Files.getAttribute(file, "fileKey"), Files.size(file));

@@ -139,14 +139,14 @@ final class StagingLog implements AutoCloseable {
 
     /** Returns whether there is room for more. */
     boolean offer(LogEntry entry) {
-      if (bytes < Pulled.FULL_BYTES
+      if (bytes < PullResponse.FULL_BYTES
           && entry instanceof LogEntry.Applied(Commit commit)
           && commit.link().previous() == version) {
         commits.add(commit);
         version = commit.link().version();
         bytes += commit.batch().weight();
       }
-      return bytes < Pulled.FULL_BYTES;
+      return bytes < PullResponse.FULL_BYTES;
     }
   }
 

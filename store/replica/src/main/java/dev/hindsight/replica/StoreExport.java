@@ -3,8 +3,8 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -17,7 +17,7 @@ import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.storage.SegmentCensus;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
-import dev.hindsight.writer.Inlet;
+import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.SegmentQuads;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.Writer;
@@ -90,7 +90,7 @@ record StoreExport(
     int home = catalog.home(graph);
     return home == GraphHomes.NONE || catalog.layout().store(home).name().equals(store)
         ? graph
-        : Strays.recovered(new Store(home, store), graph);
+        : LegacyStrayGraphs.recovered(new Store(home, store), graph);
   }
 
   static Quad renamed(Quad quad, String store, Catalog catalog) {
@@ -105,7 +105,7 @@ record StoreExport(
     String key =
         "salvage-%d-%d"
             .formatted(
-                catalog.history().name(), catalog.layout().shardsOf(store.id()).getFirst().id());
+                catalog.timeline().name(), catalog.layout().shardsOf(store.id()).getFirst().id());
     BulkLoad load =
         Fiber.await(
             writer.beginLoad(
@@ -117,10 +117,10 @@ record StoreExport(
       load.describe((now, record) -> requireStillFenced(store, now, record));
       // Emptying the store would release the prefixes that no quad's graph is under.
       load.describe((_, record) -> claimsFor(store, catalog).forEach(record::claim));
-      try (Inlet inlet = load.inserter()) {
+      try (LoadInput loadInput = load.inserter()) {
         for (String segment : segments) {
           SegmentQuads.read(
-              folder.resolve(segment), quad -> inlet.add(renamed(quad, store.name(), catalog)));
+              folder.resolve(segment), quad -> loadInput.add(renamed(quad, store.name(), catalog)));
         }
       }
       return Fiber.await(load.commit());

@@ -31,7 +31,7 @@ public record Successors(Network network, Catalog catalog) {
     return majoritiesSay(
         shard,
         new ReplicaRequest.OfferHistory(
-            catalog.history().name(), network.self(), shard.id(), catalog.layout().epoch()),
+            catalog.timeline().name(), network.self(), shard.id(), catalog.layout().epoch()),
         reply -> new Decoder(reply).bool());
   }
 
@@ -75,6 +75,6 @@ public record Successors(Network network, Catalog catalog) {
     Decoder in = new Decoder(reply);
     in.number();
     in.bool();
-    return in.number() == catalog.history().name() && !in.bool();
+    return in.number() == catalog.timeline().name() && !in.bool();
   }
 }

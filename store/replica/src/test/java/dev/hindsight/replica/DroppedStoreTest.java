@@ -43,7 +43,7 @@ class DroppedStoreTest {
   }
 
   private static ErrorCode refusal(ReplicaServer server, int shard, Catalog at) {
-    var view = server.open(shard, at.history().name(), at.version(), 0);
+    var view = server.open(shard, at.timeline().name(), at.version(), 0);
     return HindsightException.of(view.exceptionNow()).code();
   }
 

@@ -109,9 +109,9 @@ class ForeignFoldersTest {
 
   @Test
   void aKeeperNeitherFencesItsStoreNorEndsTheEra() throws IOException {
-    long era = cluster.catalog().history().era();
+    long era = cluster.catalog().timeline().era();
     startWithEarlier("a", "");
-    assertEquals(era, cluster.catalog().history().era());
+    assertEquals(era, cluster.catalog().timeline().era());
     assertKept("a/foreign/shard-0.1/log", "a/keeper/foreign/1/log");
   }
 

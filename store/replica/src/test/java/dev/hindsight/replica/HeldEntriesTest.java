@@ -111,7 +111,9 @@ class HeldEntriesTest {
     WriteId id = new WriteId(0, 7, 7);
     BooleanSupplier isStaged =
         () ->
-            !Pulled.decode(ask("a", new ReplicaRequest.Pull(0, 0, List.of(id)))).staged().isEmpty();
+            !PullResponse.decode(ask("a", new ReplicaRequest.Pull(0, 0, List.of(id))))
+                .staged()
+                .isEmpty();
     ask("a", new ReplicaRequest.Stage(0, id, new WritePart(new byte[3], List.of(), List.of())));
 
     ask("a", new ReplicaRequest.Discard(0, id));

@@ -208,7 +208,7 @@ class HistoryHandoverTest {
                 quads(LEFT, 0, 3_000).stream()
                     .map(quad -> new Quad(hub, quad.predicate(), quad.object(), LEFT))
                     .toList()));
-    for (int reload = 0; reload <= KeptStates.MOST_LESSER; reload++) {
+    for (int reload = 0; reload <= RollbackCheckpoints.MOST_LESSER; reload++) {
       cluster.write(Write.of(List.of(), quads(LEFT, 0, 2_000), List.of()));
     }
     cluster.content("a");
@@ -219,7 +219,7 @@ class HistoryHandoverTest {
     folders.forEach(HistoryHandoverTest::awaitRatings);
     cluster.stop("a");
     for (Path kept : folders) {
-      KeptStates states = new KeptStates(kept);
+      RollbackCheckpoints states = new RollbackCheckpoints(kept);
       states.maintain(() -> 1L << 40, 1L << 40);
       assertTrue(states.marks().containsKey(bulk), states.describe());
     }
@@ -238,7 +238,7 @@ class HistoryHandoverTest {
     assertTrue(Files.exists(kept.resolve((commit - 1) + "-" + (commit - 1))));
     awaitRatings(kept);
     cluster.stop("a");
-    new KeptStates(kept).maintain(() -> 1L << 40, 1L << 40);
+    new RollbackCheckpoints(kept).maintain(() -> 1L << 40, 1L << 40);
     boolean isKept = Files.exists(stateOn("a"));
     cluster.start("a");
     return isKept;

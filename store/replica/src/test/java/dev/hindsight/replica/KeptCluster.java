@@ -15,7 +15,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
-import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.StatusReport;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.raft.LedgerServer;
@@ -131,8 +131,9 @@ final class KeptCluster implements AutoCloseable {
     }
 
     private static byte[] withoutFolders(byte[] reply) {
-      Report whole = Report.decode(new Decoder(reply));
-      return new Report(whole.notes(), whole.log(), Map.of(), whole.notedFirstEra()).toBytes();
+      StatusReport whole = StatusReport.decode(new Decoder(reply));
+      return new StatusReport(whole.metadata(), whole.log(), Map.of(), whole.notedFirstEra())
+          .toBytes();
     }
 
     private static CompletableFuture<byte[]> lost() {
@@ -255,7 +256,7 @@ final class KeptCluster implements AutoCloseable {
             return false;
           }
         });
-    await(() -> catalog().history().name() != 0);
+    await(() -> catalog().timeline().name() != 0);
   }
 
   Catalog catalog() {

@@ -45,7 +45,7 @@ class LateKeeperTest {
       cluster.start(PUT_BACK);
       cluster.awaitReady();
       leaveOnlyAnImageOf(0, cluster.write(insert(quads(LEFT, 10, 20))), cluster);
-      long lostEra = cluster.catalog().history().era();
+      long lostEra = cluster.catalog().timeline().era();
       cluster.stop("d");
       cluster.stop(PUT_BACK);
       cluster.putBack(copies, PUT_BACK);
@@ -54,7 +54,7 @@ class LateKeeperTest {
         cluster.write(insert(quads(LEFT, 20 + i, 21 + i)));
       }
       cluster.start("d");
-      await(() -> cluster.catalog().history().era() > lostEra);
+      await(() -> cluster.catalog().timeline().era() > lostEra);
       await(() -> cluster.catalog().outages().fenced() != 0);
 
       Salvage salvage = cluster.salvage("left");

@@ -102,12 +102,12 @@ class LateNodesTest {
   private long restartLedger() {
     cluster.stop(LEDGER);
     cluster.start(LEDGER);
-    return cluster.catalog().history().era();
+    return cluster.catalog().timeline().era();
   }
 
   private long promiseOf(String node) {
     byte[] answer = cluster.ask(node, new ReplicaRequest.ListRemains("left"));
-    return Remains.decode(new Decoder(answer)).notes().promise();
+    return RecoverableFiles.decode(new Decoder(answer)).metadata().promise();
   }
 
   private void awaitFence() {
@@ -142,16 +142,16 @@ class LateNodesTest {
     // So the cold start comes before the fence.
     cluster.deaf.add("z");
     cluster.start("z");
-    await(() -> cluster.catalog().history().era() > lostEra);
+    await(() -> cluster.catalog().timeline().era() > lostEra);
     cluster.deaf.clear();
     awaitFence();
   }
 
   /** Or the return of z would begin a cold start amid the salvage. */
   private void putBackAndPassTheLostEra() throws IOException {
-    long lostEra = cluster.catalog().history().era();
+    long lostEra = cluster.catalog().timeline().era();
     putBackAllBut();
-    for (long era = cluster.catalog().history().era(); era <= lostEra; ) {
+    for (long era = cluster.catalog().timeline().era(); era <= lostEra; ) {
       era = restartLedger();
     }
   }

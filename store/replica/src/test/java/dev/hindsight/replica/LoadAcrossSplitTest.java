@@ -13,15 +13,15 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Committer;
 import dev.hindsight.writer.CopyHolders;
-import dev.hindsight.writer.Inlet;
+import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
@@ -43,8 +43,8 @@ class LoadAcrossSplitTest {
     try (LocalCluster cluster = new LocalCluster(folder)) {
       cluster.write(insert(quads(RIGHT, 0, 1_000)));
       BulkLoad load = Fiber.await(cluster.writer.beginLoad(Write.EMPTY));
-      try (Inlet inserts = load.inserter();
-          Inlet deletes = load.deleter()) {
+      try (LoadInput inserts = load.inserter();
+          LoadInput deletes = load.deleter()) {
         quads(RIGHT, 0, 500).forEach(deletes::add);
         quads(RIGHT, 1_000, 11_000).forEach(inserts::add);
         cluster.amend(new LayoutChange.SplitShard(2));
@@ -70,7 +70,7 @@ class LoadAcrossSplitTest {
       BulkLoad load = Fiber.await(cluster.writer.beginLoad(Write.EMPTY));
       List<Quad> all =
           Stream.of(LEFT, RIGHT).flatMap(graph -> quads(graph, 0, 300).stream()).toList();
-      try (Inlet inserts = load.inserter()) {
+      try (LoadInput inserts = load.inserter()) {
         all.forEach(inserts::add);
       }
       CompletableFuture<Long> commit = load.commit();
@@ -103,11 +103,11 @@ class LoadAcrossSplitTest {
                       new ShardingSettings(cluster.ledger.latest()).holding(List.of("a"))));
       hold.run();
       BulkLoad load = Fiber.await(cluster.writer.beginLoad(Write.EMPTY));
-      try (Inlet inserts = load.inserter()) {
+      try (LoadInput inserts = load.inserter()) {
         quads(RIGHT, 0, 300).forEach(inserts::add);
       }
       CompletableFuture<Long> commit = load.commit();
-      try (var _ = Clock.hurry(40)) {
+      try (var _ = ScaledTime.hurry(40)) {
         await(
             () -> {
               hold.run();
@@ -121,7 +121,7 @@ class LoadAcrossSplitTest {
 
   private static boolean hasUploads(LocalCluster cluster, int shard) {
     Path own = new ShardFolders(cluster.folderOf("a")).of(shard).path();
-    return SharedDisk.children(own.resolve(SegmentShelf.FOLDER)).findAny().isPresent();
+    return SharedDisk.children(own.resolve(StagedSegments.FOLDER)).findAny().isPresent();
   }
 
   @Test
@@ -177,7 +177,7 @@ class LoadAcrossSplitTest {
 
           @Override
           public Runnable after(long millis, Runnable task) {
-            return Timers.SYSTEM.after(millis, task);
+            return Timers.SYSTEM.afterMillis(millis, task);
           }
         };
     // Each round asks this once, after it has read the layout.

@@ -8,7 +8,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.CopyHolders;
-import dev.hindsight.writer.Inlet;
+import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ class LoadBesideCopiesTest {
         };
     try (LocalCluster cluster = new LocalCluster(folder, holders)) {
       BulkLoad load = Fiber.await(cluster.writer.beginLoad(Write.EMPTY));
-      try (Inlet inserts = load.inserter()) {
+      try (LoadInput inserts = load.inserter()) {
         quads(RIGHT, 0, 300).forEach(inserts::add);
       }
       Fiber.await(load.commit(Write.EMPTY, limitMillis));

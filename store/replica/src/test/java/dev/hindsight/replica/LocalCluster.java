@@ -177,7 +177,7 @@ final class LocalCluster implements AutoCloseable {
         Fiber.await(
             server.open(
                 shard.id(),
-                catalog.history().name(),
+                catalog.timeline().name(),
                 catalog.version(),
                 catalog.lastCommit(shard.id())))) {
       ShardView.Cursor cursor = view.cursor();

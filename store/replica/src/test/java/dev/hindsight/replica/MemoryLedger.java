@@ -95,12 +95,12 @@ final class MemoryLedger implements LedgerClient {
       }
     }
     state
-        .keeping()
+        .membership()
         .candidates()
         .keySet()
         .forEach(node -> state.execute(new Command.CaughtUp(node), ++index));
     state
-        .keeping()
+        .membership()
         .handovers()
         .forEach(
             (store, open) -> state.execute(new Command.HandedOver(store, open.index()), ++index));

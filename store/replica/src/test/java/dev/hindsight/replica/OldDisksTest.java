@@ -57,13 +57,13 @@ class OldDisksTest {
       cluster.amend(new LayoutChange.AddVoter(0, "p"));
       cluster.amend(new LayoutChange.DropNode(0, "b"));
       cluster.write(insert(quads(LEFT, 10, 20)));
-      long lostEra = cluster.catalog().history().era();
+      long lostEra = cluster.catalog().timeline().era();
       cluster.stop(LEDGER, "b", "p");
       cluster.putBack(copies, LEDGER, "b");
       cluster.awaitReady();
       cluster.start("p");
       // Eras are drawn at random. If that of p is the higher, its return causes a cold start.
-      await(() -> cluster.catalog().history().era() > lostEra);
+      await(() -> cluster.catalog().timeline().era() > lostEra);
 
       assertSalvaged(cluster, "b");
     }

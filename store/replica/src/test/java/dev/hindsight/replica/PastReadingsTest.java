@@ -34,7 +34,7 @@ class PastReadingsTest {
     try (DataFolders data = new DataFolders(folder, SHARD, _ -> {}, () -> {});
         PastReadings readings =
             new PastReadings(
-                own, SHARD, data, new KeptStates(folder.resolve("kept")), millis::get)) {
+                own, SHARD, data, new RollbackCheckpoints(folder.resolve("kept")), millis::get)) {
       data.store().apply(1, ShardChange.of(List.of(), List.of(), List.of(ofSeveralPages())));
       for (int reading = 1; reading <= 4; reading++) {
         readings.read(page(reading, 0));

@@ -19,10 +19,10 @@ import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.Strays;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
@@ -470,7 +470,7 @@ class SalvageTest {
 
     assertInstanceOf(Outcome.Done.class, repeat("undone"));
     Set<Quad> expected = new HashSet<>(quads(RIGHT, 0, 30));
-    Term renamed = Strays.recovered(new Store(1, "right"), GRAPH);
+    Term renamed = LegacyStrayGraphs.recovered(new Store(1, "right"), GRAPH);
     lost.forEach(quad -> expected.add(new Quad(quad.subject(), PREDICATE, quad.object(), renamed)));
     assertEquals(expected, cluster.content("b", "c"));
   }
@@ -535,7 +535,7 @@ class SalvageTest {
     await(() -> hasFlushed("a/shard-1", version) && hasFlushed("c/shard-1", version));
     cluster.stop("a", "c");
     for (String node : List.of("a", "b", "c")) {
-      cluster.wipe(node + "/shard-1/" + SegmentShelf.FOLDER);
+      cluster.wipe(node + "/shard-1/" + StagedSegments.FOLDER);
       cluster.start(node);
     }
     Salvage salvage = cluster.salvage("right");

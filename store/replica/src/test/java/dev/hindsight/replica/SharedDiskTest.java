@@ -56,8 +56,8 @@ class SharedDiskTest {
   void finishedLoadsGiveWayOnAShortDiskAndRunningOnesDoNot(long free, long left)
       throws IOException {
     Path shard = nodes.resolve("one/replica/shard-0");
-    SegmentShelf shelf =
-        new SegmentShelf(shard.resolve(SegmentShelf.FOLDER), 0, new PeerFiles(ALONE));
+    StagedSegments shelf =
+        new StagedSegments(shard.resolve(StagedSegments.FOLDER), 0, new PeerFiles(ALONE));
     SegmentFile finished = SegmentFile.sound(1, 0, 1000);
     SegmentFile running = SegmentFile.sound(2, 0, 1000);
     for (SegmentFile file : List.of(finished, running)) {

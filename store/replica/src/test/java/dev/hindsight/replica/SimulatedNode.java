@@ -3,9 +3,9 @@ package dev.hindsight.replica;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -15,8 +15,8 @@ import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.client.SimulatedClient;
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.keeper.Keeper;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
 import dev.hindsight.ledger.keeper.KeptOutlines;
-import dev.hindsight.ledger.keeper.Notes;
 import dev.hindsight.ledger.keeper.Replicas;
 import dev.hindsight.replica.SimulatedDisk.Platter;
 import dev.hindsight.simulation.MemoryDisk;
@@ -119,7 +119,7 @@ public final class SimulatedNode implements Replicas {
   private Disk disk = new Disk();
   private Simulator.Host host;
   private Keeper keeper;
-  private Surroundings surroundings;
+  private ReplicaContext context;
   private Layout followed;
 
   public SimulatedNode(World world, String name) {
@@ -142,9 +142,12 @@ public final class SimulatedNode implements Replicas {
             host.newThread(),
             random(),
             world.logBytes);
-    surroundings =
-        new Surroundings(
-            host, new SimulatedClient(host, world.members, random()), host.timers(), keeper::notes);
+    context =
+        new ReplicaContext(
+            host,
+            new SimulatedClient(host, world.members, random()),
+            host.timers(),
+            keeper::metadata);
     host.serve(Service.KEEPER, keeper);
     host.serve(
         Service.REPLICA,
@@ -165,8 +168,8 @@ public final class SimulatedNode implements Replicas {
   }
 
   /** Those of a node that has never run, until its keeper has read its own. */
-  public Notes notes() {
-    return requireNonNullElse(keeper.notes(), Notes.NONE);
+  public KeeperMetadata metadata() {
+    return requireNonNullElse(keeper.metadata(), KeeperMetadata.NONE);
   }
 
   RandomGenerator random() {
@@ -182,8 +185,8 @@ public final class SimulatedNode implements Replicas {
   }
 
   private void watch() {
-    LedgerClient ledger = surroundings.ledger();
-    if (keeper.notes() == null) {
+    LedgerClient ledger = context.ledger();
+    if (keeper.metadata() == null) {
       keeper.open();
     }
     ledger
@@ -199,7 +202,7 @@ public final class SimulatedNode implements Replicas {
                 unwanted().isEmpty()
                     ? CompletableFuture.completedFuture(null)
                     : ledger.snapshot().thenCompose(this::evict))
-        .whenComplete((_, _) -> host.after(RETRY_MICROS, this::watch));
+        .whenComplete((_, _) -> host.afterMicros(RETRY_MICROS, this::watch));
   }
 
   private void follow(Layout layout) {
@@ -214,7 +217,7 @@ public final class SimulatedNode implements Replicas {
       if (shards.containsKey(shard.id())) {
         shards.get(shard.id()).place(layout);
       } else if (!shard.retired() || platters().containsKey(shard.id()) || !hasHeirHere(shard)) {
-        shards.put(shard.id(), new SimulatedShard(this, surroundings, layout, shard.id()));
+        shards.put(shard.id(), new SimulatedShard(this, context, layout, shard.id()));
       }
     }
   }
@@ -257,12 +260,12 @@ public final class SimulatedNode implements Replicas {
                       Roster.isMajority(
                           heir.voters(),
                           voter ->
-                              world.nodes.get(voter).serves(heir.id(), catalog.history().name())));
+                              world.nodes.get(voter).serves(heir.id(), catalog.timeline().name())));
       if (succeeded || !isHere(shard)) {
         stop(shard.id());
       }
       Platter platter = platters().getOrDefault(shard.id(), new Platter());
-      Disposal disposal = new Disposal(surroundings, catalog, shard, platter.provenance);
+      Disposal disposal = new Disposal(context, catalog, shard, platter.provenance);
       if (succeeded && disposal.mayTouch()) {
         deletions.add(
             disposal.mayDelete().thenApply(may -> may ? platters().remove(shard.id()) : null));
@@ -271,12 +274,12 @@ public final class SimulatedNode implements Replicas {
     return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new));
   }
 
-  boolean isLeftBehind(int shard, Layout layout, History history) {
+  boolean isLeftBehind(int shard, Layout layout, Timeline timeline) {
     Platter platter = platters().get(shard);
     return platter != null
-        && history.eras().stream().anyMatch(History.Era::isForced)
+        && timeline.eras().stream().anyMatch(Timeline.Era::isForced)
         && Provenance.isLeftBehind(
-            platter.provenance, shard, platter.lastCommit(), layout, history);
+            platter.provenance, shard, platter.lastCommit(), layout, timeline);
   }
 
   /** Whether it could give up what a history lacks, and would then have a shard as of a commit. */
@@ -284,7 +287,7 @@ public final class SimulatedNode implements Replicas {
     Platter platter = platters().getOrDefault(shard, new Platter());
     long flushed = SimulatedDisk.versionOf(platter.flushed);
     return !Provenance.isOfAnotherShard(
-            platter.provenance, shard, platter.lastCommit(), catalog.layout(), catalog.history())
+            platter.provenance, shard, platter.lastCommit(), catalog.layout(), catalog.timeline())
         && (flushed == commit
             || (flushed < commit
                 && platter.links().stream().anyMatch(link -> link.version() == commit)));
@@ -294,7 +297,7 @@ public final class SimulatedNode implements Replicas {
   public boolean lostVersionsThatAreReused(String store, Catalog present) {
     // A generator of its own leaves the simulation's draws alone.
     Path copy = disk.afterPowerCut(new Random(0)).keeperFolder();
-    return notes().fences().stream()
+    return metadata().fences().stream()
         .filter(fence -> fence.store().equals(store))
         .anyMatch(
             fence -> {
@@ -350,7 +353,7 @@ public final class SimulatedNode implements Replicas {
   public CompletableFuture<List<Link>> read(int shard, Catalog catalog) {
     Replica replica = open(shard).replica;
     List<Commit> data = open(shard).disk.data;
-    replica.require(catalog.history().name());
+    replica.require(catalog.timeline().name());
     replica.noteRead();
     return replica
         .awaitApplied(catalog.lastCommit(shard))

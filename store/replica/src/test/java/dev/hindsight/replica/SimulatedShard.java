@@ -1,8 +1,8 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Outcome;
@@ -25,12 +25,12 @@ final class SimulatedShard {
   SimulatedDisk disk;
   private final SimulatedNode node;
   private final Simulator.Host host;
-  private final Surroundings world;
+  private final ReplicaContext world;
   private final int id;
   private Layout layout;
   private boolean stopped;
 
-  SimulatedShard(SimulatedNode node, Surroundings world, Layout layout, int id) {
+  SimulatedShard(SimulatedNode node, ReplicaContext world, Layout layout, int id) {
     this.node = node;
     this.world = world;
     this.layout = layout;
@@ -56,12 +56,12 @@ final class SimulatedShard {
 
   private void join(long nonce) {
     if (!stopped) {
-      Admission.ask(world, layout, id, nonce)
+      OpenPermission.ask(world, layout, id, nonce)
           .whenComplete(
               (granted, failure) -> {
                 if (failure == null) {
                   Layout known = layout;
-                  claim(known, granted.history())
+                  claim(known, granted.timeline())
                       .thenCompose(platter -> live(known, platter, granted))
                       .whenComplete((_, _) -> joinLater(node.random().nextLong()));
                 } else {
@@ -75,7 +75,7 @@ final class SimulatedShard {
   }
 
   private void joinLater(long nonce) {
-    host.after(RETRY_MICROS, () -> join(nonce));
+    host.afterMicros(RETRY_MICROS, () -> join(nonce));
   }
 
   private void require(boolean condition) {
@@ -89,14 +89,14 @@ final class SimulatedShard {
     return node.platters().computeIfAbsent(id, _ -> new Platter());
   }
 
-  private CompletableFuture<Platter> claim(Layout known, History history) {
-    Provenance wanted = Provenance.of(known, id, host.self(), history);
+  private CompletableFuture<Platter> claim(Layout known, Timeline timeline) {
+    Provenance wanted = Provenance.of(known, id, host.self(), timeline);
     CompletableFuture<?> own =
-        CompletableFuture.completedFuture(history)
+        CompletableFuture.completedFuture(timeline)
             .thenCompose(this::lastSharedCommit)
             .thenCompose(
                 shared -> {
-                  if (shared >= platter().lastCommit() && !node.isLeftBehind(id, known, history)) {
+                  if (shared >= platter().lastCommit() && !node.isLeftBehind(id, known, timeline)) {
                     return CompletableFuture.completedFuture(null);
                   }
                   return world
@@ -105,12 +105,12 @@ final class SimulatedShard {
                       .thenAccept(
                           catalog -> {
                             require(
-                                catalog.history().name() == history.name()
+                                catalog.timeline().name() == timeline.name()
                                     && catalog.layout().epoch() == known.epoch());
                             rewind(
                                 known,
-                                history,
-                                version -> version > shared || history.skipped(version));
+                                timeline,
+                                version -> version > shared || timeline.skipped(version));
                           });
                 });
     return own.thenCompose(
@@ -127,23 +127,23 @@ final class SimulatedShard {
             });
   }
 
-  private CompletableFuture<Long> lastSharedCommit(History history) {
+  private CompletableFuture<Long> lastSharedCommit(Timeline timeline) {
     Provenance found = platter().provenance;
-    return found == null || found.history() == history.name()
+    return found == null || found.history() == timeline.name()
         ? CompletableFuture.completedFuture(Long.MAX_VALUE)
         : new CommonPast(
                 world.ledger(),
                 id,
-                history,
+                timeline,
                 SimulatedDisk.versionOf(platter().flushed),
                 found.mirror())
             .end(platter().links());
   }
 
-  private void rewind(Layout known, History history, LongPredicate lost) {
+  private void rewind(Layout known, Timeline timeline, LongPredicate lost) {
     Platter old = node.platters().remove(id);
     if (!lost.test(SimulatedDisk.versionOf(old.flushed))
-        && !Provenance.isOfAnotherShard(old.provenance, id, old.lastCommit(), known, history)) {
+        && !Provenance.isOfAnotherShard(old.provenance, id, old.lastCommit(), known, timeline)) {
       old.log.removeIf(
           entry ->
               entry instanceof LogEntry.Applied(Commit commit)

@@ -19,7 +19,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
-import dev.hindsight.writer.Inlet;
+import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.Write;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,8 +79,8 @@ class WritesTest {
 
   private BulkLoad loadOf(List<Quad> quads) {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (Inlet inlet = load.inserter()) {
-      quads.forEach(inlet::add);
+    try (LoadInput loadInput = load.inserter()) {
+      quads.forEach(loadInput::add);
     }
     return load;
   }
@@ -156,8 +156,8 @@ class WritesTest {
         .parallel()
         .forEach(
             part -> {
-              try (Inlet inlet = load.inserter()) {
-                quads(LEFT, part * 9_000, (part + 1) * 9_000).forEach(inlet::add);
+              try (LoadInput loadInput = load.inserter()) {
+                quads(LEFT, part * 9_000, (part + 1) * 9_000).forEach(loadInput::add);
               }
             });
     assertContent(quads(LEFT, 90_000, 90_010));
@@ -184,8 +184,8 @@ class WritesTest {
   @Test
   void anAbortedLoadLeavesNothing() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (Inlet inlet = load.inserter()) {
-      quads(LEFT, 0, 20_000).forEach(inlet::add);
+    try (LoadInput loadInput = load.inserter()) {
+      quads(LEFT, 0, 20_000).forEach(loadInput::add);
     }
 
     load.abort();
@@ -198,8 +198,8 @@ class WritesTest {
   @Test
   void aLoadWithoutAMajorityIsNotAppliedAndNamesTheStore() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (Inlet inlet = load.inserter()) {
-      quads(RIGHT, 0, 100).forEach(inlet::add);
+    try (LoadInput loadInput = load.inserter()) {
+      quads(RIGHT, 0, 100).forEach(loadInput::add);
     }
     cluster.stop("a");
     cluster.stop("b");
@@ -215,8 +215,8 @@ class WritesTest {
   @Test
   void aLoadOutlastsTheFloor() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (Inlet inlet = load.inserter()) {
-      quads(LEFT, 0, 100).forEach(inlet::add);
+    try (LoadInput loadInput = load.inserter()) {
+      quads(LEFT, 0, 100).forEach(loadInput::add);
     }
     cluster.write(insert(quads(RIGHT, 0, 1)));
     IntStream.range(0, 50).forEach(_ -> cluster.ledger.submit(new Command.Tick()));

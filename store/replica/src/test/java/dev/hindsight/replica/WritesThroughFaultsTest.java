@@ -22,7 +22,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.BulkLoad;
-import dev.hindsight.writer.Inlet;
+import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.ReadsChanged;
 import dev.hindsight.writer.Write;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -57,8 +57,8 @@ class WritesThroughFaultsTest {
 
   private BulkLoad load() {
     BulkLoad load = cluster.writer.beginLoad(Write.EMPTY).join();
-    try (Inlet inlet = load.inserter()) {
-      QUADS.forEach(inlet::add);
+    try (LoadInput loadInput = load.inserter()) {
+      QUADS.forEach(loadInput::add);
     }
     return load;
   }

@@ -10,9 +10,9 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.log.Entry;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.Position;
-import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.ledger.state.KeeperMembership;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LedgerState;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ final class Branch implements KeptLog.Observer {
 
   Branch(Chronicle chronicle, Layout first) {
     this.chronicle = chronicle;
-    log = new KeptLog(Outline.EMPTY, new LedgerState(first));
+    log = new KeptLog(LogOutline.EMPTY, new LedgerState(first));
     first.stores().forEach(store -> births.put(store.name(), Position.NONE));
   }
 
@@ -151,7 +151,7 @@ final class Branch implements KeptLog.Observer {
     return Arrays.deepEquals(log.image().toArray(), image.toArray());
   }
 
-  Outline outline() {
+  LogOutline outline() {
     return log.outline();
   }
 
@@ -163,7 +163,7 @@ final class Branch implements KeptLog.Observer {
     return catalog().layout();
   }
 
-  Keeping keeping() {
-    return log.state().keeping();
+  KeeperMembership membership() {
+    return log.state().membership();
   }
 }

@@ -1,18 +1,18 @@
 package dev.hindsight.simulation;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.keeper.KeptOutlines;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Lineage;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.state.KeptLog;
@@ -52,7 +52,7 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
 
   private final SimulatedCluster cluster;
   private final Map<Position, Entry> entries = new HashMap<>();
-  private final Map<Long, Outline> furthestByHistory = new HashMap<>();
+  private final Map<Long, LogOutline> furthestByHistory = new HashMap<>();
   private final Map<String, Set<Written>> byName = new HashMap<>();
   private final Map<WriteId, Set<Written>> byId = new HashMap<>();
   private final Map<String, List<Lineage>> everHeld = new HashMap<>();
@@ -109,7 +109,7 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
   }
 
   @Override
-  public void committed(Proposal proposal, Machine machine) {
+  public void committed(Proposal proposal, LogStateMachine machine) {
     Position position = machine.view().outline().last();
     Branch branch = branches.get(position.era());
     if (position.index() > branch.outline().last().index()) {
@@ -128,10 +128,10 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
   }
 
   private void checkOneHistory(Branch branch) {
-    long history = cluster.costs.isLedgerIntact() ? -1 : branch.catalog().history().name();
-    for (long name : List.of(history, branch.catalog().history().name())) {
-      Outline own = branch.outline();
-      Outline other = furthestByHistory.getOrDefault(name, own);
+    long history = cluster.costs.isLedgerIntact() ? -1 : branch.catalog().timeline().name();
+    for (long name : List.of(history, branch.catalog().timeline().name())) {
+      LogOutline own = branch.outline();
+      LogOutline other = furthestByHistory.getOrDefault(name, own);
       furthestByHistory.put(name, other.settled() > own.settled() ? other : own);
       long both = Math.min(own.settled(), other.settled());
       if (!own.lineage().at(both).equals(other.lineage().at(both))) {
@@ -148,7 +148,7 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
     if (replaying) {
       return;
     }
-    if (before.history().name() == branch.outline().ancestry().name() && inspects()) {
+    if (before.timeline().name() == branch.outline().ancestry().name() && inspects()) {
       Collection<List<String>> stores =
           Roster.of(before.layout(), before.outages().waived()).keepers().values();
       if (2 * stores.stream().filter(keepers -> mostHaveHeld(keepers, entry.position())).count()
@@ -269,11 +269,11 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
   }
 
   /** Whether an era, up to that of the first history, has known of both. */
-  boolean hadMet(History history, History other) {
+  boolean hadMet(Timeline timeline, Timeline other) {
     return branches.entrySet().stream()
-        .filter(branch -> branch.getKey() <= history.era())
+        .filter(branch -> branch.getKey() <= timeline.era())
         .map(branch -> branch.getValue().outline().ancestry())
-        .anyMatch(both -> both.covers(history.ancestry()) && both.covers(other.ancestry()));
+        .anyMatch(both -> both.covers(timeline.ancestry()) && both.covers(other.ancestry()));
   }
 
   boolean wasDropped(String store, Written written) {
@@ -312,10 +312,10 @@ final class Chronicle implements SimulatedRaft.Observer, SimulatedNode.Observer 
   }
 
   /** Notes and gives the logs that a node would have after a power cut. */
-  List<Outline> inspect(String node) {
-    List<Outline> found = KeptOutlines.in(cluster.copyOf(node).keeperFolder());
+  List<LogOutline> inspect(String node) {
+    List<LogOutline> found = KeptOutlines.in(cluster.copyOf(node).keeperFolder());
     List<Lineage> known = everHeld.computeIfAbsent(node, _ -> new ArrayList<>());
-    for (Outline log : found) {
+    for (LogOutline log : found) {
       known.removeIf(shorter -> log.lineage().contains(shorter.last()));
       known.add(log.lineage());
     }

@@ -2,9 +2,9 @@ package dev.hindsight.simulation;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -13,7 +13,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.RootHashes;
 import dev.hindsight.ledger.ShardCommits;
-import dev.hindsight.ledger.keeper.Notes;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.simulation.Branch.Written;
 import dev.hindsight.writer.Write;
@@ -40,7 +40,7 @@ final class Clients {
   private record Told(long era, Consumer<Catalog> check) {}
 
   /**
-   * @param history the one that issued it
+   * @param timeline the one that issued it
    */
   record Token(String name, boolean root, long history) {
     boolean worksIn(Catalog catalog) {
@@ -143,7 +143,7 @@ final class Clients {
   void issue(String gateway, boolean root) {
     String name = "token" + tokens++;
     amend(gateway, root ? RootHashes.issuing(name) : new Change.Setting(name, "good"))
-        .thenAccept(catalog -> issued.add(new Token(name, root, catalog.history().name())));
+        .thenAccept(catalog -> issued.add(new Token(name, root, catalog.timeline().name())));
   }
 
   void revoke(String gateway, Token token) {
@@ -152,7 +152,7 @@ final class Clients {
             token.root ? RootHashes.revoking(token.name) : new Change.Setting(token.name, ""))
         .thenAccept(
             catalog -> {
-              if (catalog.history().name() == token.history) {
+              if (catalog.timeline().name() == token.history) {
                 chronicle.count("revoked");
                 revoked.add(token);
                 tell(later -> checkRevoked(later, token));
@@ -171,7 +171,7 @@ final class Clients {
         .snapshot()
         .thenApply(
             catalog -> {
-              long era = catalog.history().era();
+              long era = catalog.timeline().era();
               seenByEra.merge(
                   era, catalog, (one, other) -> one.version() > other.version() ? one : other);
               // A known issue of P1, which ReplacedMemberScenesTest shows: one of two whole ledgers
@@ -188,7 +188,7 @@ final class Clients {
   }
 
   private boolean wasForcedSince(Catalog earlier, long era) {
-    return chronicle.branches.get(era).outline().ancestry().name() != earlier.history().name();
+    return chronicle.branches.get(era).outline().ancestry().name() != earlier.timeline().name();
   }
 
   private void tell(Consumer<Catalog> check) {
@@ -202,14 +202,14 @@ final class Clients {
   }
 
   private void checkFollows(Catalog catalog, Catalog earlier) {
-    History history = catalog.history();
-    boolean whole = history.name() == earlier.history().name() || !costs.mayLeaveWritesBehind();
+    Timeline timeline = catalog.timeline();
+    boolean whole = timeline.name() == earlier.timeline().name() || !costs.mayLeaveWritesBehind();
     boolean follows =
         whole
             ? catalog.version() >= earlier.version()
-                && history.includes(earlier.history().era(), earlier.version())
-            : history.ancestry().covers(earlier.history().ancestry())
-                || (costs.mayAnswerApart() && !chronicle.hadMet(history, earlier.history()));
+                && timeline.includes(earlier.timeline().era(), earlier.version())
+            : timeline.ancestry().covers(earlier.timeline().ancestry())
+                || (costs.mayAnswerApart() && !chronicle.hadMet(timeline, earlier.timeline()));
     if (!follows) {
       chronicle.failed(
           "a read of version %d lacks version %d, which was seen"
@@ -218,13 +218,13 @@ final class Clients {
   }
 
   private void checkHolds(Catalog catalog, Acknowledged write) {
-    Branch branch = chronicle.branches.get(catalog.history().era());
+    Branch branch = chronicle.branches.get(catalog.timeline().era());
     Written here = branch.writes.get(write.name);
     if (here != null && here.version() <= catalog.version()) {
       return;
     }
     boolean leftBehind =
-        costs.mayLeaveWritesBehind() && write.written.history() != catalog.history().name();
+        costs.mayLeaveWritesBehind() && write.written.history() != catalog.timeline().name();
     write
         .written
         .stores()
@@ -258,10 +258,10 @@ final class Clients {
     return cluster.nodes.keySet().stream()
         .filter(
             node -> {
-              Notes notes = cluster.node(node).notes();
-              return notes.equals(Notes.NONE)
-                  || notes.ancestry().name() != catalog.history().name()
-                  || notes.isFenced(store);
+              KeeperMetadata metadata = cluster.node(node).metadata();
+              return metadata.equals(KeeperMetadata.NONE)
+                  || metadata.ancestry().name() != catalog.timeline().name()
+                  || metadata.isFenced(store);
             })
         .flatMap(node -> chronicle.inspect(node).stream())
         .anyMatch(log -> log.lineage().contains(written.position()));
@@ -283,7 +283,7 @@ final class Clients {
             found -> {
               chronicle.count("answered read");
               List<ShardCommits.Link> due =
-                  chronicle.branches.get(catalog.history().era()).chain(shard, catalog.version());
+                  chronicle.branches.get(catalog.timeline().era()).chain(shard, catalog.version());
               if (!found.equals(due)) {
                 chronicle.failed(
                     "%s answered for shard %d at version %d with %s, not %s"

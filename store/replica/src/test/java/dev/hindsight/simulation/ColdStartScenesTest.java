@@ -7,10 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.ledger.keeper.Standing;
-import dev.hindsight.ledger.keeper.Survey;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.keeper.LogState;
+import dev.hindsight.ledger.keeper.StatusReport;
+import dev.hindsight.ledger.keeper.StatusRequest;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.start.ColdStart;
@@ -119,7 +119,7 @@ class ColdStartScenesTest extends Scene {
     begin("a");
     simulator.holdMillis = message -> shipsTo("a", message) ? 3_000 : 0;
     attempt(GATEWAY, "A");
-    List<Outline> reported = cluster.chronicle.inspect("a");
+    List<LogOutline> reported = cluster.chronicle.inspect("a");
     starve("a");
     loseLedger();
     simulator.run(5_000);
@@ -249,12 +249,12 @@ class ColdStartScenesTest extends Scene {
     begin("abc");
     wipe("a");
     simulator.holdMillis = message -> message.body() == LedgerRequest.RAFT_APPEND ? 150 : 0;
-    await(() -> !cluster.node("a").notes().keeps().isEmpty());
+    await(() -> !cluster.node("a").metadata().keeps().isEmpty());
     starve("a");
     start("a");
-    await(() -> !cluster.node("a").notes().keeps().isEmpty());
+    await(() -> !cluster.node("a").metadata().keeps().isEmpty());
 
-    assertEquals(Standing.EMPTY, cluster.node("a").notes().standing());
+    assertEquals(LogState.EMPTY, cluster.node("a").metadata().logState());
   }
 
   @Test
@@ -269,11 +269,15 @@ class ColdStartScenesTest extends Scene {
   @Test
   void aLeaderThatMeetsAHigherPromiseStartsColdAgain() {
     begin("a b c");
-    long later = ColdStart.eraAbove(catalog().history().era(), 5, simulator.random);
+    long later = ColdStart.eraAbove(catalog().timeline().era(), 5, simulator.random);
     LogOwner.keeper("a")
-        .call(cluster.host(OPERATOR), new Survey(later, null).encode(), 1_000, Report::decode);
+        .call(
+            cluster.host(OPERATOR),
+            new StatusRequest(later, null).encode(),
+            1_000,
+            StatusReport::decode);
 
-    await(() -> catalog().history().era() > later);
+    await(() -> catalog().timeline().era() > later);
   }
 
   @Test

@@ -2,7 +2,7 @@ package dev.hindsight.simulation;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.LogState;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.replica.SimulatedNode;
 import java.util.ArrayList;
@@ -95,14 +95,14 @@ final class DiskLosses {
 
   /** Nobody gives a node back what it had of another branch, or what it kept for a store before. */
   private boolean hasCaughtUp(String node) {
-    Standing standing = cluster.node(node).notes().standing();
+    LogState logState = cluster.node(node).metadata().logState();
     boolean hasKept =
         cluster.chronicle.keeperSets.values().stream()
             .flatMap(Set::stream)
             .anyMatch(keepers -> keepers.contains(node));
     return !cluster.costs.mayLeaveWritesBehind()
         && cluster.operator.isCaughtUp(node)
-        && (!hasKept || standing == Standing.CURRENT || standing == Standing.RETIRED);
+        && (!hasKept || logState == LogState.CURRENT || logState == LogState.RETIRED);
   }
 
   private Map<String, SimulatedRaft.Disk> anyBackup() {

@@ -40,7 +40,7 @@ class ExcusedNodeScenesTest extends Scene {
     assertContains("a lost the ledger's log", force("", excused));
     start("b");
     assertServes();
-    assertEquals(0, catalog().history().name());
+    assertEquals(0, catalog().timeline().name());
   }
 
   private Position startBesideAnOldDisk(String gateway) {

@@ -9,13 +9,13 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.keeper.AppendRequest;
+import dev.hindsight.ledger.keeper.AppendResponse;
 import dev.hindsight.ledger.keeper.Fence;
-import dev.hindsight.ledger.keeper.Keep;
-import dev.hindsight.ledger.keeper.Kept;
 import dev.hindsight.ledger.keeper.KeptOutlines;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.ledger.keeper.Standing;
-import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.keeper.LogState;
+import dev.hindsight.ledger.keeper.StatusReport;
+import dev.hindsight.ledger.keeper.StatusRequest;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
@@ -269,7 +269,7 @@ class ForcedStartScenesTest extends Scene {
     assertTrue(cluster.node("c").disk().lastCommit(2) > 0);
     start("b");
 
-    awaitStanding("b", Standing.RETIRED);
+    awaitStanding("b", LogState.RETIRED);
     await(
         () -> cluster.node("b").disk().lastCommit(1) + cluster.node("c").disk().lastCommit(2) == 0);
   }
@@ -279,12 +279,12 @@ class ForcedStartScenesTest extends Scene {
     begin("a b,c");
     kill("b");
     amend(new LayoutChange.DropStore("B"));
-    assertEquals(List.of(), cluster.chronicle.newest().keeping().leaving(cluster.layout()));
+    assertEquals(List.of(), cluster.chronicle.newest().membership().leaving(cluster.layout()));
     amend(new LayoutChange.AddStore("B", List.of(List.of("c"))));
     simulator.run(3_000);
 
     write("B");
-    assertTrue(cluster.chronicle.newest().keeping().handovers().isEmpty());
+    assertTrue(cluster.chronicle.newest().membership().handovers().isEmpty());
   }
 
   @Test
@@ -295,7 +295,7 @@ class ForcedStartScenesTest extends Scene {
     leaveBehind(
         () -> {
           amend(new LayoutChange.AddVoter(0, "p"), new LayoutChange.DropNode(0, "a"));
-          awaitStanding("a", Standing.RETIRED);
+          awaitStanding("a", LogState.RETIRED);
           write("A");
           kill("p");
         });
@@ -319,7 +319,7 @@ class ForcedStartScenesTest extends Scene {
     start("a");
 
     assertFenced("A");
-    assertTrue(cluster.node("a").notes().isFenced("A"));
+    assertTrue(cluster.node("a").metadata().isFenced("A"));
   }
 
   /** Only member 1 takes a forced start on store A. The others go on without it. */
@@ -343,7 +343,7 @@ class ForcedStartScenesTest extends Scene {
     interruptAForcedStart("");
 
     assertServes();
-    assertEquals(0, catalog().history().name());
+    assertEquals(0, catalog().timeline().name());
   }
 
   @Test
@@ -377,7 +377,7 @@ class ForcedStartScenesTest extends Scene {
     simulator.run(10_000);
 
     assertTrue(catalog().outages().covers(0));
-    assertEquals(Ancestry.FIRST, cluster.node("d").notes().ancestry(), "it is sent nothing");
+    assertEquals(Ancestry.FIRST, cluster.node("d").metadata().ancestry(), "it is sent nothing");
     start("c");
     assertFenced("A");
   }
@@ -419,10 +419,10 @@ class ForcedStartScenesTest extends Scene {
     loseLedger();
     cutOff("bcde");
     start("f");
-    sealAbove(catalog().history().name(), "f");
+    sealAbove(catalog().timeline().name(), "f");
     assertEquals("", force("ABC", ""));
     assertServes();
-    long sibling = catalog().history().name();
+    long sibling = catalog().timeline().name();
     starve("cde");
     assertEquals("", choose(sibling, ""));
     assertServes();
@@ -465,7 +465,7 @@ class ForcedStartScenesTest extends Scene {
     begin("a b c");
     kill("bc");
     waive("BC");
-    long forced = catalog().history().name();
+    long forced = catalog().timeline().name();
     write("A");
     revoke(issueToken(false));
     kill("a");
@@ -508,41 +508,41 @@ class ForcedStartScenesTest extends Scene {
   void aKeeperDoesNotGoBackToAReplacedHistoryEvenInALaterEra() {
     long forced = fork();
     sealAbove(forced, "b");
-    await(() -> catalog().history().era() > forced);
+    await(() -> catalog().timeline().era() > forced);
     assertServes();
     simulator.lose = message -> shipsTo("a", message) && message.touches(cluster.members);
     start("a");
-    Keep refill =
-        new Keep(
+    AppendRequest refill =
+        new AppendRequest(
             "1",
-            catalog().history().era(),
+            catalog().timeline().era(),
             Ancestry.FIRST,
             0,
             List.of(),
             List.of(),
             0,
             0,
-            new Keep.Refill(List.of()),
+            new AppendRequest.Refill(List.of()),
             0);
     assertTrue(
         cluster
             .await(
                 LogOwner.keeper("a")
-                    .call(cluster.host(OPERATOR), refill.encode(), 1_000, Kept::decode))
+                    .call(cluster.host(OPERATOR), refill.encode(), 1_000, AppendResponse::decode))
             .isPresent());
     starve("");
     await(() -> !serves());
 
-    assertEquals(forced, cluster.node("a").notes().ancestry().name());
+    assertEquals(forced, cluster.node("a").metadata().ancestry().name());
   }
 
   private void sealAbove(long era, String node) {
     LogOwner.keeper(node)
         .call(
             cluster.host(OPERATOR),
-            new Survey(ColdStart.eraAbove(era, 1, simulator.random), null).encode(),
+            new StatusRequest(ColdStart.eraAbove(era, 1, simulator.random), null).encode(),
             1_000,
-            Report::decode);
+            StatusReport::decode);
   }
 
   private String choose(long history, String waived) {
@@ -596,14 +596,14 @@ class ForcedStartScenesTest extends Scene {
       cutPower();
       assertServes();
     }
-    long unheard = catalog().history().era();
+    long unheard = catalog().timeline().era();
     kill("bc");
     wipe("pqr");
     start("a");
     loseLedger();
     waive("BC");
 
-    assertTrue(catalog().history().era() > unheard);
+    assertTrue(catalog().timeline().era() > unheard);
   }
 
   @Test
@@ -632,8 +632,8 @@ class ForcedStartScenesTest extends Scene {
     begin("a b");
     leaveBehind(() -> write("A"));
     start("a");
-    await(() -> cluster.node("a").notes().isFenced("A"));
-    Fence fence = cluster.node("a").notes().fences().getFirst();
+    await(() -> cluster.node("a").metadata().isFenced("A"));
+    Fence fence = cluster.node("a").metadata().fences().getFirst();
 
     for (int cut = 0; cut < 20; cut++) {
       assertTrue(KeptOutlines.behind(fence, cluster.copyOf("a").keeperFolder()).isPresent());

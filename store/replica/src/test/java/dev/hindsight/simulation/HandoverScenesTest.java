@@ -13,9 +13,9 @@ import dev.hindsight.catalog.LayoutChange.DropNode;
 import dev.hindsight.catalog.LayoutChange.DropStore;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.LogState;
 import dev.hindsight.ledger.protocol.LedgerRequest;
-import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.ledger.state.KeeperMembership;
 import dev.hindsight.replica.SimulatedNode;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,7 @@ class HandoverScenesTest extends Scene {
   private void moveAndWriteWhileOneLags() {
     starve("c");
     amend(new AddVoter(0, "p"), new DropNode(0, "a"));
-    awaitStanding("a", Standing.RETIRED);
+    awaitStanding("a", LogState.RETIRED);
     write("A");
     kill("p");
   }
@@ -91,9 +91,9 @@ class HandoverScenesTest extends Scene {
 
   /** Whether node p has caught up, so that the next try makes it a keeper. */
   private boolean isProposed() {
-    Keeping keeping = cluster.chronicle.newest().keeping();
-    return !keeping.handovers().isEmpty()
-        || keeping.candidates().values().stream().anyMatch(Keeping.Candidate::caughtUp);
+    KeeperMembership membership = cluster.chronicle.newest().membership();
+    return !membership.handovers().isEmpty()
+        || membership.candidates().values().stream().anyMatch(KeeperMembership.Candidate::caughtUp);
   }
 
   @Test
@@ -103,7 +103,7 @@ class HandoverScenesTest extends Scene {
     amend(new DropNode(0, "a"));
     simulator.run(10_000);
 
-    assertEquals(Set.of(0), cluster.chronicle.newest().keeping().handovers().keySet());
+    assertEquals(Set.of(0), cluster.chronicle.newest().membership().handovers().keySet());
   }
 
   @Test
@@ -123,7 +123,7 @@ class HandoverScenesTest extends Scene {
     begin("abc");
     follow(0, "p");
     amend(new AddVoter(0, "p"), new DropNode(0, "a"));
-    simulator.runUntil(() -> cluster.node("a").notes().standing() == Standing.RETIRED, millis);
+    simulator.runUntil(() -> cluster.node("a").metadata().logState() == LogState.RETIRED, millis);
     cutPower();
 
     assertServes();
@@ -134,7 +134,7 @@ class HandoverScenesTest extends Scene {
     begin("abc");
     follow(0, "p");
     amend(new AddVoter(0, "p"), new DropNode(0, "a"));
-    awaitStanding("a", Standing.RETIRED);
+    awaitStanding("a", LogState.RETIRED);
     kill("a");
     cutPower();
     loseLedger();
@@ -151,12 +151,13 @@ class HandoverScenesTest extends Scene {
     simulator.holdMillis =
         message ->
             shipsTo("a", message) && !isProposed() && words.getAndIncrement() == 0 ? 25_000 : 0;
-    awaitStanding("a", Standing.RETIRED);
+    awaitStanding("a", LogState.RETIRED);
     follow(0, "a");
     amend(new AddVoter(0, "a"));
 
     assertFalse(
-        simulator.runUntil(() -> cluster.node("a").notes().standing() != Standing.CURRENT, 30_000));
+        simulator.runUntil(
+            () -> cluster.node("a").metadata().logState() != LogState.CURRENT, 30_000));
   }
 
   @Test

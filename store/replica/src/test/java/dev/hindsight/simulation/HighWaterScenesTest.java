@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.LayoutChange.AddFollower;
 import dev.hindsight.catalog.LayoutChange.AddVoter;
 import dev.hindsight.catalog.LayoutChange.DropNode;
-import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.LogState;
 import dev.hindsight.replica.SimulatedNode;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ class HighWaterScenesTest extends Scene {
     amend(new AddFollower(0, "p"));
     simulator.run(3_000);
     amend(new AddVoter(0, "p"), new DropNode(0, "a"));
-    awaitStanding("a", Standing.RETIRED);
+    awaitStanding("a", LogState.RETIRED);
     Request request = writeAndRead();
     kill("pG");
     cluster.putBack("a", old);
@@ -194,6 +194,6 @@ class HighWaterScenesTest extends Scene {
 
     assertEquals("", force("", "G"));
     assertServes();
-    assertEquals(0, catalog().history().name());
+    assertEquals(0, catalog().timeline().name());
   }
 }

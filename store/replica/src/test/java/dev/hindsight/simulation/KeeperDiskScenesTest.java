@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.LogState;
 import dev.hindsight.replica.SimulatedNode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -62,7 +62,7 @@ class KeeperDiskScenesTest extends Scene {
     Clients.Token token = issueToken(false);
     harm("a", harm);
     simulator.run(5_000);
-    awaitStanding("a", Standing.CURRENT);
+    awaitStanding("a", LogState.CURRENT);
     kill("c");
     Request request = write("A");
     revoke(token);
@@ -80,11 +80,11 @@ class KeeperDiskScenesTest extends Scene {
   void untilThenItsKeeperCountsAsEmpty(Harm harm) throws IOException {
     starve("a");
     harm("a", harm);
-    awaitStanding("a", Standing.EMPTY);
+    awaitStanding("a", LogState.EMPTY);
     start("a");
     simulator.run(1_000);
-    assertEquals(Standing.EMPTY, cluster.node("a").notes().standing());
-    assertEquals(catalog().history().era(), cluster.node("a").notes().promise());
+    assertEquals(LogState.EMPTY, cluster.node("a").metadata().logState());
+    assertEquals(catalog().timeline().era(), cluster.node("a").metadata().promise());
   }
 
   @Test

@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.LayoutChange.AddFollower;
 import dev.hindsight.catalog.LayoutChange.AddVoter;
 import dev.hindsight.catalog.LayoutChange.DropNode;
-import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.LogState;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.replica.SimulatedNode;
 import java.util.Map;
@@ -21,7 +21,7 @@ class LateHeirScenesTest extends ForkedScene {
     Map<String, SimulatedRaft.Disk> ledger = cluster.copyOfLedger();
     SimulatedNode.Disk old = cluster.copyOf("a");
     amend(new AddVoter(0, "p"), new DropNode(0, "a"));
-    awaitStanding("a", Standing.RETIRED);
+    awaitStanding("a", LogState.RETIRED);
     String name = write("A").name();
     Position written = cluster.chronicle.newest().writes.get(name).position();
     kill("p");
@@ -46,7 +46,7 @@ class LateHeirScenesTest extends ForkedScene {
     simulator.run(3_000);
     write("A");
     amend(new AddVoter(0, "p"), new DropNode(0, "a"));
-    awaitStanding("a", Standing.RETIRED);
+    awaitStanding("a", LogState.RETIRED);
     Position written = placeOf(write("A"));
     kill("p");
     cluster.putBack("a", old);

@@ -30,7 +30,7 @@ class LateKeeperScenesTest extends ForkedScene {
     putBack(ledger);
     old.forEach(cluster::putBack);
     assertServes();
-    assertTrue(catalog().history().era() < written.era(), catalog().history()::toString);
+    assertTrue(catalog().timeline().era() < written.era(), catalog().timeline()::toString);
     return written;
   }
 
@@ -50,7 +50,7 @@ class LateKeeperScenesTest extends ForkedScene {
     assertServes();
     assertFenced("A");
     assertTrue(isExecuted(later));
-    assertEquals(0, catalog().history().name());
+    assertEquals(0, catalog().timeline().name());
     assertTrue(
         cluster.chronicle.inspect("c").stream().anyMatch(log -> log.lineage().contains(lost)));
     cutPower();

@@ -70,7 +70,7 @@ final class LayoutChanges {
               if (failure == null) {
                 take(steps.subList(1, steps.size()), TRIES);
               } else {
-                host.after(100_000, () -> take(steps, tries - 1));
+                host.afterMicros(100_000, () -> take(steps, tries - 1));
               }
             });
   }

@@ -12,7 +12,7 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.KeptOutlines;
-import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.LogState;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberStatus;
@@ -105,7 +105,7 @@ final class Operator {
     List<Lineage> logs = new ArrayList<>();
     cluster.nodes.forEach(
         (name, node) ->
-            node.notes().fences().stream()
+            node.metadata().fences().stream()
                 .filter(fence -> node.host().isUp() && fence.store().equals(store.name()))
                 .forEach(
                     fence -> {
@@ -157,7 +157,8 @@ final class Operator {
         .map(cluster::node)
         .allMatch(
             node ->
-                node.host().isUp() && node.notes().ancestry().name() == catalog.history().name())) {
+                node.host().isUp()
+                    && node.metadata().ancestry().name() == catalog.timeline().name())) {
       salvage(
           store,
           !discard
@@ -233,8 +234,8 @@ final class Operator {
         .allMatch(status -> status.serves() && status.era() == branch.outline().last().era())) {
       return cluster.statuses().stream().map(MemberStatus::state).toList().toString();
     }
-    if (!branch.keeping().handovers().isEmpty() || branch.catalog().outages().stores() != 0) {
-      return branch.keeping().toString();
+    if (!branch.membership().handovers().isEmpty() || branch.catalog().outages().stores() != 0) {
+      return branch.membership().toString();
     }
     for (String node : cluster.nodes.keySet()) {
       if (!isCaughtUp(node)) {
@@ -242,7 +243,7 @@ final class Operator {
             + " serves "
             + Arrays.toString(cluster.node(node).serving())
             + " with "
-            + cluster.node(node).notes();
+            + cluster.node(node).metadata();
       }
     }
     for (String gateway : List.of(SimulatedCluster.GATEWAY, SimulatedCluster.STAGING_GATEWAY)) {
@@ -273,9 +274,10 @@ final class Operator {
     Catalog catalog = chronicle.newest().catalog();
     return node.host().isUp()
         && catalog.layout().shardsOn(name).stream()
-            .allMatch(shard -> shard.retired() || node.serves(shard.id(), catalog.history().name()))
-        && ((node.notes().standing() == Standing.CURRENT
-                && node.notes().promise() == catalog.history().era())
+            .allMatch(
+                shard -> shard.retired() || node.serves(shard.id(), catalog.timeline().name()))
+        && ((node.metadata().logState() == LogState.CURRENT
+                && node.metadata().promise() == catalog.timeline().era())
             || Roster.of(catalog.layout(), 0).keepers().values().stream()
                 .noneMatch(keepers -> keepers.contains(name)));
   }

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.keeper.Keep;
-import dev.hindsight.ledger.keeper.Kept;
+import dev.hindsight.ledger.keeper.AppendRequest;
+import dev.hindsight.ledger.keeper.AppendResponse;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.log.Proposal;
@@ -314,21 +314,21 @@ class ProtocolRulesTest extends Scene {
   void aKeeperTakesNoEntryThatFollowsAnotherTermsAtItsLastIndex() {
     simulator.lose = message -> shipsTo("a", message) && message.touches(cluster.members);
     write("A");
-    Position last = lastAfter(Keep.Append.NOTHING);
+    Position last = lastAfter(AppendRequest.Append.NOTHING);
     Position other = new Position(last.era(), last.index(), last.term() + 1);
     Entry next =
         new Entry(
             new Position(other.era(), other.index() + 1, other.term()),
             new Proposal(1, 0, 0, 0, false, new byte[0]));
 
-    assertEquals(last, lastAfter(new Keep.Append(other, List.of(next))));
+    assertEquals(last, lastAfter(new AppendRequest.Append(other, List.of(next))));
   }
 
-  private Position lastAfter(Keep.Step step) {
-    Keep keep =
-        new Keep(
+  private Position lastAfter(AppendRequest.Step step) {
+    AppendRequest append =
+        new AppendRequest(
             "1",
-            catalog().history().era(),
+            catalog().timeline().era(),
             Ancestry.FIRST,
             cluster.statuses().getFirst().index(),
             List.of(store("A")),
@@ -339,7 +339,8 @@ class ProtocolRulesTest extends Scene {
             0);
     return cluster
         .await(
-            LogOwner.keeper("a").call(cluster.host(OPERATOR), keep.encode(), 1_000, Kept::decode))
+            LogOwner.keeper("a")
+                .call(cluster.host(OPERATOR), append.encode(), 1_000, AppendResponse::decode))
         .orElseThrow()
         .last();
   }

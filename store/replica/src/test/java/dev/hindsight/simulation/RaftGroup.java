@@ -3,7 +3,7 @@ package dev.hindsight.simulation;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.member.Consensus;
 import dev.hindsight.ledger.protocol.LedgerRequest;
@@ -51,7 +51,7 @@ final class RaftGroup implements Consensus.Group {
   private final SimulatedRaft member;
   private final Simulator simulator;
   private final SimulatedRaft.Disk disk;
-  private final Machine machine;
+  private final LogStateMachine machine;
   private final long life;
   private final long suspectTerm;
   private final Map<String, Follower> followers = new TreeMap<>();
@@ -64,7 +64,7 @@ final class RaftGroup implements Consensus.Group {
   private boolean failed;
   private boolean closed;
 
-  RaftGroup(SimulatedRaft member, Machine machine, long suspectTerm) {
+  RaftGroup(SimulatedRaft member, LogStateMachine machine, long suspectTerm) {
     this.member = member;
     this.machine = machine;
     this.suspectTerm = suspectTerm;
@@ -75,7 +75,7 @@ final class RaftGroup implements Consensus.Group {
     if (disk.snapshot.index() > 0) {
       restore();
     }
-    member.host.after(simulator.random.nextLong(1_000 * BEAT_MILLIS), this::beat);
+    member.host.afterMicros(simulator.random.nextLong(1_000 * BEAT_MILLIS), this::beat);
   }
 
   private boolean isLeader() {
@@ -90,7 +90,7 @@ final class RaftGroup implements Consensus.Group {
     if (isOver()) {
       return;
     }
-    member.host.after(1_000 * BEAT_MILLIS, this::beat);
+    member.host.afterMicros(1_000 * BEAT_MILLIS, this::beat);
     if (isLeader()) {
       if (simulator.nowMillis() - ofMajority(follower -> follower.heardMillis)
           > member.world.deposedMillis()) {

@@ -54,7 +54,7 @@ class RestartScenesTest extends Scene {
 
   private void beginToAddAStore() {
     cluster.clients.amend(OPERATOR, ADD_STORE);
-    await(() -> cluster.chronicle.newest().keeping().candidates().containsKey("p"));
+    await(() -> cluster.chronicle.newest().membership().candidates().containsKey("p"));
     start(OPERATOR);
     write("A");
     assertNull(store("X"));

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.ledger.keeper.Standing;
+import dev.hindsight.ledger.keeper.LogState;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberStatus;
@@ -230,7 +230,7 @@ abstract class Scene {
     return cluster
         .clients
         .amend(OPERATOR, change)
-        .exceptionallyComposeAsync(_ -> ask(change), task -> host.after(100_000, task));
+        .exceptionallyComposeAsync(_ -> ask(change), task -> host.afterMicros(100_000, task));
   }
 
   void amend(Change... changes) {
@@ -358,8 +358,8 @@ abstract class Scene {
     write(OPERATOR, store);
   }
 
-  void awaitStanding(String node, Standing standing) {
-    await(() -> cluster.node(node).notes().standing() == standing);
+  void awaitStanding(String node, LogState logState) {
+    await(() -> cluster.node(node).metadata().logState() == logState);
   }
 
   void awaitFounding() {

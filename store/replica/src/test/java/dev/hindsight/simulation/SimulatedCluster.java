@@ -5,11 +5,11 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.GatewayWitness;
 import dev.hindsight.ledger.client.SimulatedClient;
 import dev.hindsight.ledger.keeper.Keeper;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.member.Member;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.Safeguards;
-import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.replica.SimulatedNode;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Committer;
@@ -208,8 +208,8 @@ final class SimulatedCluster {
     locateMembers(host);
     SimulatedRaft raft = new SimulatedRaft(rafts, host, members, disk.copy());
     long clockError = simulator.random.nextLong(-100_000, 100_000);
-    Setup setup =
-        new Setup(
+    MemberContext context =
+        new MemberContext(
             host,
             members,
             configured,
@@ -220,7 +220,7 @@ final class SimulatedCluster {
             () -> simulator.nowMillis() + clockError,
             simulator.random,
             new Safeguards(gatewaysInFile, simulator.leaseMillis));
-    Member member = new Member(setup, raft, plan.cramped() ? 600 : Machine.RECENT_BYTES);
+    Member member = new Member(context, raft, plan.cramped() ? 600 : LogStateMachine.RECENT_BYTES);
     host.serve(Service.LEDGER, member);
     member.start();
     seats.put(name, new Seat(host, member, raft));

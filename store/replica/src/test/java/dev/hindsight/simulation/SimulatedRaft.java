@@ -2,7 +2,7 @@ package dev.hindsight.simulation;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.member.Consensus;
 import dev.hindsight.ledger.state.KeptLog;
@@ -21,7 +21,7 @@ public final class SimulatedRaft implements Consensus {
     void founded(long era, List<byte[]> image);
 
     /** A member's machine has taken a proposal. */
-    void committed(Proposal proposal, Machine machine);
+    void committed(Proposal proposal, LogStateMachine machine);
   }
 
   /**
@@ -139,7 +139,7 @@ public final class SimulatedRaft implements Consensus {
   }
 
   @Override
-  public CompletableFuture<Group> found(long era, List<byte[]> image, Machine machine) {
+  public CompletableFuture<Group> found(long era, List<byte[]> image, LogStateMachine machine) {
     return withNoGroup(
         () -> {
           prepare(era, true);
@@ -152,7 +152,7 @@ public final class SimulatedRaft implements Consensus {
   }
 
   @Override
-  public CompletableFuture<Group> join(long era, long highestTerm, Machine machine) {
+  public CompletableFuture<Group> join(long era, long highestTerm, LogStateMachine machine) {
     return withNoGroup(
         () -> {
           prepare(era, disk.era != era);

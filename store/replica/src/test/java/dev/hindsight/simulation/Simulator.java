@@ -89,31 +89,31 @@ public final class Simulator {
 
     @Override
     public void execute(Runnable task) {
-      after(0, task);
+      afterMicros(0, task);
     }
 
     @Override
-    public void after(long micros, Runnable task) {
+    public void afterMicros(long micros, Runnable task) {
       events.add(new Event(nowMicros + micros, order++, this, task));
     }
 
     /** Runs a task after as long as a message or a sync takes. */
     public void soon(Runnable task) {
-      after(delayMicros(), task);
+      afterMicros(delayMicros(), task);
     }
 
     /** Another thread of the process, whose tasks each take a while. */
     public Executor newThread() {
       AtomicLong busyUntil = new AtomicLong();
       return task ->
-          after(
+          afterMicros(
               busyUntil.updateAndGet(end -> Math.max(end, nowMicros) + delayMicros() / 2)
                   - nowMicros,
               task);
     }
 
     public void every(long millis, Runnable task) {
-      after(
+      afterMicros(
           1_000 * millis,
           () -> {
             task.run();
@@ -130,7 +130,7 @@ public final class Simulator {
 
         @Override
         public Runnable after(long millis, Runnable task) {
-          Host.this.after(1_000 * millis, task);
+          Host.this.afterMicros(1_000 * millis, task);
           return () -> {};
         }
       };
@@ -194,11 +194,11 @@ public final class Simulator {
         return;
       }
       to.unanswered.add(this);
-      to.after(
+      to.afterMicros(
           delayMicros() + 1_000 * holdMillis.applyAsLong(message),
           () -> handle().whenComplete(this::reply));
       if (message.mayBeRepeated() && random.nextDouble() < repeatedShare) {
-        to.after(silenceMicros(), this::handle);
+        to.afterMicros(silenceMicros(), this::handle);
       }
     }
 

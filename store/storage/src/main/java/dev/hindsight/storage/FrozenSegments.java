@@ -2,8 +2,8 @@ package dev.hindsight.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.DurableFiles;
+import dev.hindsight.core.ScaledTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ public final class FrozenSegments {
         segments.add(Segment.openPaged(folder.resolve(entry.name()), entry.negated()));
       }
       ReadableVersions only =
-          new ReadableVersions(0, segments, new PastVersions(folder, Clock::nanos, () -> 0));
+          new ReadableVersions(0, segments, new PastVersions(folder, ScaledTime::nanos, () -> 0));
       try {
         return only.hold(0).view(0);
       } finally {

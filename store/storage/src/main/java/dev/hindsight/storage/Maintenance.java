@@ -2,9 +2,9 @@ package dev.hindsight.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -192,7 +192,7 @@ final class Maintenance {
     settling = false;
     loading = true;
     CompletableFuture.delayedExecutor(
-            Clock.realNanos(
+            ScaledTime.realNanos(
                 Duration.ofNanos(Math.max(SETTLED_NANOS, durableRows() * SETTLED_NANOS_PER_ROW))),
             TimeUnit.NANOSECONDS,
             StorageThreads.THREADS)

@@ -1,9 +1,9 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.ScaledTime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -341,7 +341,7 @@ final class PastVersions {
     if (!tidyingScheduled && !closed) {
       tidyingScheduled = true;
       CompletableFuture.delayedExecutor(
-              Clock.realNanos(TIDYING), TimeUnit.NANOSECONDS, StorageThreads.THREADS)
+              ScaledTime.realNanos(TIDYING), TimeUnit.NANOSECONDS, StorageThreads.THREADS)
           .execute(this::tidyOnTimer);
     }
   }

@@ -2,9 +2,9 @@ package dev.hindsight.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -84,7 +84,7 @@ public final class ShardStore implements AutoCloseable {
 
   private static PastVersions pastOf(Path directory, Supplier<List<Path>> onDisk, File disk) {
     LongSupplier free = () -> DiskReserve.spareBytes(disk);
-    return new PastVersions(directory, Clock::nanos, free, onDisk);
+    return new PastVersions(directory, ScaledTime::nanos, free, onDisk);
   }
 
   static ShardStore open(Path directory, PastVersions past) {

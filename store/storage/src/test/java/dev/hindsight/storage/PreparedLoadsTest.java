@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -226,7 +226,7 @@ class PreparedLoadsTest {
     Path folder = scratch.resolve("shard");
     int half = LargeMerges.LEAST_TERMS / 2;
     int turns = LargeMerges.TURNS.drainPermits();
-    try (var _ = Clock.hurry(10);
+    try (var _ = ScaledTime.hurry(10);
         ShardStore store = ShardStore.open(folder)) {
       for (int load = 0; load < 2; load++) {
         List<Quad> quads =

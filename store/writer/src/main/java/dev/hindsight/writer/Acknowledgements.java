@@ -16,7 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Waits until a committed write, or a repeat of one, may be acknowledged. */
-record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Laggards laggards) {
+record Acknowledgements(
+    Network network, LedgerClient ledger, Timers timers, SlowVoters slowVoters) {
   private static final long LOAD_APPLYING_MILLIS = 300_000;
   private static final long RETRY_MILLIS = 100;
 
@@ -47,7 +48,7 @@ record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Lag
                     yield CompletableFuture.completedFuture(idempotencyKey)
                         .thenComposeAsync(
                             key -> recall(key, beganMillis),
-                            task -> timers.after(RETRY_MILLIS, task));
+                            task -> timers.afterMillis(RETRY_MILLIS, task));
                   }
                   default -> CompletableFuture.completedFuture(OptionalLong.empty());
                 });
@@ -70,6 +71,7 @@ record Acknowledgements(Network network, LedgerClient ledger, Timers timers, Lag
     long now = timers.nowMillis();
     Majorities.Limits limits =
         new Majorities.Limits(now + patienceMillis, now + ANSWER_MILLIS, ANSWER_MILLIS);
-    return new Confirmation(network, ledger, timers, laggards, version, shards, limits).run(known);
+    return new Confirmation(network, ledger, timers, slowVoters, version, shards, limits)
+        .run(known);
   }
 }

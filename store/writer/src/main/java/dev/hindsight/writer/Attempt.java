@@ -4,9 +4,9 @@ import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
 import static dev.hindsight.writer.Committer.notApplied;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -92,7 +92,7 @@ final class Attempt {
   /**
    * The history that has ruled out an earlier round. A forced start may leave that ruling behind.
    */
-  private @Nullable History refusedIn;
+  private @Nullable Timeline refusedIn;
 
   /**
    * Whether a leader that never answered may have logged a round. The abort keeps that out of this
@@ -154,7 +154,7 @@ final class Attempt {
         || timers.nowMillis() >= lateMillis) {
       return false;
     }
-    timers.after(LAST_BACK_OFF_MILLIS, step);
+    timers.afterMillis(LAST_BACK_OFF_MILLIS, step);
     return true;
   }
 
@@ -177,7 +177,7 @@ final class Attempt {
     if (now + LAST_BACK_OFF_MILLIS > lastOfferMillis) {
       return false;
     }
-    timers.after(LAST_BACK_OFF_MILLIS, step);
+    timers.afterMillis(LAST_BACK_OFF_MILLIS, step);
     return true;
   }
 
@@ -211,7 +211,7 @@ final class Attempt {
       return;
     }
     if (refusedIn != null
-        && refusedIn.name() != catalog.history().name()
+        && refusedIn.name() != catalog.timeline().name()
         && write.idempotencyKey().isEmpty()) {
       unknown("the ledger was forced to start again meanwhile");
       return;
@@ -404,7 +404,7 @@ final class Attempt {
           raceAgain();
         }
         if (reason != Outcome.Reason.EXPIRED) {
-          refusedIn = round.catalog.history();
+          refusedIn = round.catalog.timeline();
         }
         switch (reason) {
           case READ_CHANGED ->
@@ -425,7 +425,7 @@ final class Attempt {
       unknown(why);
       return;
     }
-    timers.after(
+    timers.afterMillis(
         LAST_BACK_OFF_MILLIS,
         () ->
             ledger
@@ -455,7 +455,7 @@ final class Attempt {
     } else if (rounds++ == 0) {
       refresh();
     } else {
-      timers.after(Math.min(LAST_BACK_OFF_MILLIS, 10L * rounds * rounds), this::refresh);
+      timers.afterMillis(Math.min(LAST_BACK_OFF_MILLIS, 10L * rounds * rounds), this::refresh);
     }
   }
 

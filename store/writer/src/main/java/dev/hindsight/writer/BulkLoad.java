@@ -38,7 +38,7 @@ public final class BulkLoad {
   /** A voter answers once it has fetched and prepared the files, after any loads before them. */
   private static final long PREPARING_MILLIS = 1_800_000;
 
-  private final LoadWorkshop workshop;
+  private final LoadResources workshop;
   private final Committer committer;
   private final Write rest;
   private final LoadGraphs graphs;
@@ -53,7 +53,7 @@ public final class BulkLoad {
   private volatile @Nullable Consumer<SplitWrite> finished;
 
   BulkLoad(
-      LoadWorkshop workshop,
+      LoadResources workshop,
       Committer committer,
       PrefixClaims claims,
       Catalog catalog,
@@ -69,7 +69,7 @@ public final class BulkLoad {
             workshop.network(),
             workshop.waiters(),
             committer.catalogs(),
-            committer.laggards(),
+            committer.slowVoters(),
             file -> file.toFile().getUsableSpace(),
             id);
     folder = workshop.folderOf(id);
@@ -94,7 +94,7 @@ public final class BulkLoad {
   }
 
   /** A new inlet for quads to insert. */
-  public Inlet inserter() {
+  public LoadInput inserter() {
     return segments.inlet(false);
   }
 
@@ -133,7 +133,7 @@ public final class BulkLoad {
   }
 
   /** A new inlet for quads to delete. Deletes take effect before inserts. */
-  public Inlet deleter() {
+  public LoadInput deleter() {
     return segments.inlet(true);
   }
 
@@ -264,7 +264,7 @@ public final class BulkLoad {
   private void keepAlive() {
     if (!over) {
       uploads.tell(true);
-      Timers.SYSTEM.after(KEEP_ALIVE_MILLIS, this::keepAlive);
+      Timers.SYSTEM.afterMillis(KEEP_ALIVE_MILLIS, this::keepAlive);
     }
   }
 }

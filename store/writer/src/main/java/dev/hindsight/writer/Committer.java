@@ -30,10 +30,10 @@ public final class Committer {
   final LedgerClient ledger;
   final Timers timers;
   final CopyHolders copies;
-  final Laggards laggards = new Laggards();
+  final SlowVoters slowVoters = new SlowVoters();
   final WritesInFlight admission = new WritesInFlight();
   final KnownCatalog catalogs;
-  final LoadBrake brake;
+  final LoadThrottle brake;
   final Acknowledgements acknowledgements;
   private final long origin;
   private final AtomicLong sequence = new AtomicLong();
@@ -47,8 +47,8 @@ public final class Committer {
     this.timers = timers;
     this.origin = origin;
     catalogs = new KnownCatalog(ledger, timers);
-    brake = new LoadBrake(catalogs, timers);
-    acknowledgements = new Acknowledgements(network, ledger, timers, laggards);
+    brake = new LoadThrottle(catalogs, timers);
+    acknowledgements = new Acknowledgements(network, ledger, timers, slowVoters);
   }
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
@@ -97,8 +97,8 @@ public final class Committer {
     return catalogs;
   }
 
-  Laggards laggards() {
-    return laggards;
+  SlowVoters slowVoters() {
+    return slowVoters;
   }
 
   /** See {@link Acknowledgements#recall}. */

@@ -3,8 +3,8 @@ package dev.hindsight.writer;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
@@ -30,25 +30,25 @@ final class Confirmation {
   private final Network network;
   private final LedgerClient ledger;
   private final Timers timers;
-  private final Laggards laggards;
+  private final SlowVoters slowVoters;
   private final long version;
   private final int[] shards;
   private final Majorities.Limits limits;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
-  private @Nullable History history;
+  private @Nullable Timeline timeline;
 
   Confirmation(
       Network network,
       LedgerClient ledger,
       Timers timers,
-      Laggards laggards,
+      SlowVoters slowVoters,
       long version,
       int[] shards,
       Majorities.Limits limits) {
     this.network = network;
     this.ledger = ledger;
     this.timers = timers;
-    this.laggards = laggards;
+    this.slowVoters = slowVoters;
     this.version = version;
     this.shards = shards;
     this.limits = limits;
@@ -76,8 +76,8 @@ final class Confirmation {
 
   private void ask(Catalog catalog) {
     // Another history may have given the same version to another write.
-    history = requireNonNullElse(history, catalog.history());
-    if (history.name() != catalog.history().name() || history.skipped(version)) {
+    timeline = requireNonNullElse(timeline, catalog.timeline());
+    if (timeline.name() != catalog.timeline().name() || timeline.skipped(version)) {
       giveUp("a forced start may have left it behind");
       return;
     }
@@ -87,13 +87,13 @@ final class Confirmation {
       votes.add(
           Vote.toConfirm(
               layout.shard(shard),
-              laggards,
-              new ReplicaRequest.Confirm(catalog.history().name(), version)));
+              slowVoters,
+              new ReplicaRequest.Confirm(catalog.timeline().name(), version)));
     }
     Majorities majorities = new Majorities(network, timers, layout, votes, limits);
     majorities
         .start(SPARE_MILLIS)
-        .thenRun(() -> majorities.overtaken().forEach(laggards::note))
+        .thenRun(() -> majorities.overtaken().forEach(slowVoters::note))
         .thenRun(() -> result.complete(version))
         .exceptionally(this::retry);
   }
@@ -101,7 +101,7 @@ final class Confirmation {
   private @Nullable Void retry(Throwable failure) {
     HindsightException cause = HindsightException.of(failure);
     if (limits.allowAnotherTry(timers.nowMillis(), cause instanceof Majorities.Late)) {
-      timers.after(RETRY_MILLIS, this::askCurrentVoters);
+      timers.afterMillis(RETRY_MILLIS, this::askCurrentVoters);
     } else {
       giveUp(cause.getMessage());
     }

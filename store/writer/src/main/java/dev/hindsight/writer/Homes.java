@@ -3,9 +3,9 @@ package dev.hindsight.writer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
@@ -38,7 +38,8 @@ final class Homes {
   /** What the catalog says, unless the graph may be a stray, which only its repair may write. */
   private int settled(Term graph) {
     if (stores.repair().tidied() == 0) {
-      Strays.requireNone(catalog, Strays.mayHold(catalog, graph), stores.allowed());
+      LegacyStrayGraphs.requireNone(
+          catalog, LegacyStrayGraphs.mayHold(catalog, graph), stores.allowed());
     }
     return catalog.home(graph);
   }

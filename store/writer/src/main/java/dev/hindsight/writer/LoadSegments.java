@@ -2,8 +2,8 @@ package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.UnplacedDeletes;
@@ -51,7 +51,7 @@ final class LoadSegments {
 
   private record LaneKey(int shard, boolean deleting) {}
 
-  private final LoadWorkshop workshop;
+  private final LoadResources workshop;
   private final Committer committer;
   private final Layout layout;
   private final LoadGraphs graphs;
@@ -59,7 +59,7 @@ final class LoadSegments {
   private final Map<LoadContents.Side, LoadStatistics> statistics = new ConcurrentHashMap<>();
   private final Path folder;
   private final Uploads uploads;
-  private final LoadBrake.Waits waits;
+  private final LoadThrottle.Waits waits;
   private final Semaphore runSlots;
   private final Map<LaneKey, Lane> lanes = new ConcurrentHashMap<>();
   private final Set<Term> homeless = ConcurrentHashMap.newKeySet();
@@ -75,7 +75,7 @@ final class LoadSegments {
   private final AtomicReference<@Nullable HindsightException> failure = new AtomicReference<>();
 
   LoadSegments(
-      LoadWorkshop workshop,
+      LoadResources workshop,
       Committer committer,
       Catalog catalog,
       LoadGraphs graphs,
@@ -92,9 +92,9 @@ final class LoadSegments {
     waits = committer.brake.new Waits();
   }
 
-  Inlet inlet(boolean deleting) {
+  LoadInput inlet(boolean deleting) {
     openInlets.incrementAndGet();
-    return new Inlet(this, layout, graphs, limits, deleting);
+    return new LoadInput(this, layout, graphs, limits, deleting);
   }
 
   void inletClosed() {
@@ -134,14 +134,14 @@ final class LoadSegments {
   void insertKept(Shard shard, long version, Catalog now, Runnable check) {
     try {
       Path file = Files.createDirectories(folder).resolve("kept-" + shard.id());
-      if (!new KeptReader(workshop.network(), shard, version, now, check).fetchInto(file)) {
+      if (!new CheckpointReader(workshop.network(), shard, version, now, check).fetchInto(file)) {
         return;
       }
-      Predicate<Term> taken = Strays.takenSince(now, shard.store(), version);
-      KeptRows rows = KeptRows.survey(file, layout.store(shard.store()), taken, graphs);
+      Predicate<Term> taken = LegacyStrayGraphs.takenSince(now, shard.store(), version);
+      CheckpointRows rows = CheckpointRows.survey(file, layout.store(shard.store()), taken, graphs);
       if (!rows.newNames().isEmpty()) {
-        try (Inlet inlet = inlet(false)) {
-          rows.readRenamed(inlet::add, check);
+        try (LoadInput loadInput = inlet(false)) {
+          rows.readRenamed(loadInput::add, check);
         }
         return;
       }
@@ -238,7 +238,7 @@ final class LoadSegments {
         wanted.run();
         // A split shard that stays for this load's files may have the room that it waits for.
         uploads.followSplits(committer.catalogs().layout());
-        Fiber.sleepNanos(LoadBrake.PAUSE_NANOS);
+        Fiber.sleepNanos(LoadThrottle.PAUSE_NANOS);
       }
       uploads.send(lane.shard.id(), lane.deleting, path);
     }

@@ -57,8 +57,8 @@ final class Majorities {
     }
 
     /** Asks a majority to apply and sync a commit. */
-    static Vote toConfirm(Shard shard, Laggards laggards, ReplicaRequest.Confirm request) {
-      return new Vote(shard, laggards.order(shard), shard.majority(), request);
+    static Vote toConfirm(Shard shard, SlowVoters slowVoters, ReplicaRequest.Confirm request) {
+      return new Vote(shard, slowVoters.order(shard), shard.majority(), request);
     }
 
     private int count(Answer wanted) {
@@ -112,7 +112,7 @@ final class Majorities {
 
   /** The same, and asks the spares after a time. */
   CompletableFuture<List<Holder>> start(long spareMillis) {
-    Runnable cancel = timers.after(spareMillis, () -> votes.forEach(this::askSpares));
+    Runnable cancel = timers.afterMillis(spareMillis, () -> votes.forEach(this::askSpares));
     start().whenComplete((_, _) -> cancel.run());
     return reached;
   }
@@ -194,7 +194,7 @@ final class Majorities {
     } else if (!reached.isDone()) {
       askSpares(vote);
       // The voter that is still awaited may be paused, while this one is only restarting.
-      timers.after(ASK_AGAIN_MILLIS, () -> askAgain(vote, voter));
+      timers.afterMillis(ASK_AGAIN_MILLIS, () -> askAgain(vote, voter));
     }
   }
 

@@ -155,7 +155,7 @@ public final class Recounts {
 
   static ReplicaRequest request(Catalog catalog, Shard shard, List<Term> predicates) {
     return new ReplicaRequest.Count(
-        catalog.history().name(), catalog.version(), catalog.lastCommit(shard.id()), predicates);
+        catalog.timeline().name(), catalog.version(), catalog.lastCommit(shard.id()), predicates);
   }
 
   static Decoder askAnyVoter(Network network, Shard shard, ReplicaRequest request, long millis) {

@@ -335,7 +335,7 @@ final class SplitWrite {
   }
 
   long history() {
-    return catalog.history().name();
+    return catalog.timeline().name();
   }
 
   Layout layout() {

@@ -91,7 +91,7 @@ final class Uploads {
   private final Network network;
   private final Executor threads;
   private final Layouts layouts;
-  private final Laggards laggards;
+  private final SlowVoters slowVoters;
   private final long load;
   private final AtomicInteger files = new AtomicInteger();
   private final Map<String, AtomicInteger> filesByNode = new ConcurrentHashMap<>();
@@ -116,14 +116,14 @@ final class Uploads {
       Network network,
       Executor threads,
       Layouts layouts,
-      Laggards laggards,
+      SlowVoters slowVoters,
       ToLongFunction<Path> roomAt,
       long load) {
     this.roomAt = roomAt;
     this.network = network;
     this.threads = threads;
     this.layouts = layouts;
-    this.laggards = laggards;
+    this.slowVoters = slowVoters;
     this.load = load;
   }
 
@@ -402,8 +402,8 @@ final class Uploads {
         CompletableFuture<Void> reply =
             network
                 .call(node, Service.REPLICA, request.encode(shard.id()), CHUNK_MILLIS)
-                .thenRun(() -> laggards.answered(node));
-        if (laggards.isSilent(node)) {
+                .thenRun(() -> slowVoters.answered(node));
+        if (slowVoters.isSilent(node)) {
           // Waiting for it would keep the load's threads and place long after its commit.
           Fiber.await(CompletableFuture.anyOf(reply, majority));
           if (!reply.isDone()) {
@@ -426,9 +426,9 @@ final class Uploads {
     Predicate<Transfer> awaited =
         transfer ->
             layout.shard(transfer.segment.shard).voters().contains(transfer.node)
-                && !laggards.isSilent(transfer.node);
+                && !slowVoters.isSilent(transfer.node);
     ended(awaited).completeOnTimeout(null, STRAGGLER_MILLIS, TimeUnit.MILLISECONDS).join();
-    unfinished.stream().map(Transfer::node).forEach(laggards::fellSilent);
+    unfinished.stream().map(Transfer::node).forEach(slowVoters::fellSilent);
   }
 
   /** Completes when every transfer so far has ended, well or not. */

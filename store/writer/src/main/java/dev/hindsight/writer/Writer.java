@@ -27,7 +27,7 @@ public final class Writer implements AutoCloseable {
 
   private final LedgerClient ledger;
   private final Committer committer;
-  private final LoadWorkshop workshop;
+  private final LoadResources workshop;
   private final PrefixClaims claims;
   private final UnusedPredicates unused;
 
@@ -44,7 +44,7 @@ public final class Writer implements AutoCloseable {
     this.ledger = ledger;
     committer =
         new Committer(network, ledger, copies, Timers.SYSTEM, new SecureRandom().nextLong());
-    workshop = new LoadWorkshop(network, scratch);
+    workshop = new LoadResources(network, scratch);
     claims = new PrefixClaims(committer, workshop.waiters());
     unused = new UnusedPredicates(committer, workshop.waiters());
   }
@@ -141,8 +141,8 @@ public final class Writer implements AutoCloseable {
   }
 
   private static CompletableFuture<Long> fill(BulkLoad load, Write write) {
-    try (Inlet deleter = load.deleter();
-        Inlet inserter = load.inserter()) {
+    try (LoadInput deleter = load.deleter();
+        LoadInput inserter = load.inserter()) {
       write.deletes().forEach(deleter::add);
       write.inserts().forEach(inserter::add);
     } catch (RuntimeException failure) {

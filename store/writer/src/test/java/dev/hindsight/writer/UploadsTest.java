@@ -70,7 +70,7 @@ class UploadsTest {
   }
 
   private static SegmentFile send(Path file, Voter voter) {
-    return new Uploads(voter, Runnable::run, () -> LAYOUT, new Laggards(), _ -> Long.MAX_VALUE, 1)
+    return new Uploads(voter, Runnable::run, () -> LAYOUT, new SlowVoters(), _ -> Long.MAX_VALUE, 1)
         .send(0, false, file);
   }
 
@@ -117,7 +117,7 @@ class UploadsTest {
             });
     Path file = segment();
 
-    new Uploads(any, Runnable::run, lagging, new Laggards(), _ -> 0, 1).send(0, false, file);
+    new Uploads(any, Runnable::run, lagging, new SlowVoters(), _ -> 0, 1).send(0, false, file);
 
     assertEquals(2, calls.get());
     assertTrue(Files.notExists(file));
@@ -152,7 +152,8 @@ class UploadsTest {
           }
         };
     AtomicReference<Layout> layout = new AtomicReference<>(LAYOUT);
-    Uploads uploads = new Uploads(shelving, Runnable::run, layout::get, new Laggards(), _ -> 0, 1);
+    Uploads uploads =
+        new Uploads(shelving, Runnable::run, layout::get, new SlowVoters(), _ -> 0, 1);
     Path file = builder.finish().files().getFirst();
     uploads.send(0, false, file);
     assertTrue(Files.notExists(file));

@@ -3,8 +3,8 @@ package dev.hindsight.bench;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.bench.driver.Endpoint;
-import dev.hindsight.bench.survey.Server;
 import dev.hindsight.bench.survey.Survey;
+import dev.hindsight.bench.survey.SurveyTarget;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
@@ -69,8 +69,8 @@ final class SurveyCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--items is at least " + MIN_ITEMS);
     }
     new Survey(
-            new Server.Gateway(server.endpoints().getFirst(), stores),
-            peer == null ? null : new Server.Peer(new Endpoint(peer, null, null), peerData),
+            new SurveyTarget.Gateway(server.endpoints().getFirst(), stores),
+            peer == null ? null : new SurveyTarget.Peer(new Endpoint(peer, null, null), peerData),
             Duration.ofSeconds(seconds))
         .run(sizes, only, requireNonNull(spec).commandLine().getOut());
     return 0;

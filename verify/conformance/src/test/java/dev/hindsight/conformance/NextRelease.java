@@ -69,7 +69,7 @@ record NextRelease(Path classes) {
                   "Outcome amend(WriteId id, Change change) {",
                   """
           Outcome amend(WriteId id, Change change) {
-            if (books.catalog.level() >= 4 && change instanceof LayoutChange.SplitShard) {
+            if (tables.catalog.level() >= 4 && change instanceof LayoutChange.SplitShard) {
               return Refused.invalid("%s");
             }
           """
@@ -78,11 +78,11 @@ record NextRelease(Path classes) {
               "store/ledger",
               "ledger/keeper/Keeper",
               List.of(
-                  "open = new Journal(folder);",
-                  "open = new Journal(folder); open.wire = network;")),
+                  "open = new KeeperLog(folder);",
+                  "open = new KeeperLog(folder); open.wire = network;")),
           new Patch(
               "store/ledger",
-              "ledger/keeper/Journal",
+              "ledger/keeper/KeeperLog",
               List.of(
                   "private long number;",
                   """

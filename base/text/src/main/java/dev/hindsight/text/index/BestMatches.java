@@ -28,7 +28,7 @@ final class BestMatches {
   private final int wanted;
   private final IntUnaryOperator rowsOf;
   private final TermReader terms;
-  private final Effort effort;
+  private final SearchBudget searchBudget;
   private final Scorer scorer;
   private final WordFinder words;
   private final Slice one = new Slice();
@@ -36,14 +36,19 @@ final class BestMatches {
   private final PriorityQueue<Match> worstFirst = new PriorityQueue<>(this::compare);
   private long rows;
 
-  BestMatches(Search search, int wanted, IntUnaryOperator rowsOf, TermReader terms, Effort effort) {
+  BestMatches(
+      Search search,
+      int wanted,
+      IntUnaryOperator rowsOf,
+      TermReader terms,
+      SearchBudget searchBudget) {
     this.search = search;
     this.wanted = wanted;
     this.rowsOf = rowsOf;
     this.terms = terms;
-    this.effort = effort;
-    scorer = new Scorer(search, effort::pause);
-    words = new WordFinder(effort);
+    this.searchBudget = searchBudget;
+    scorer = new Scorer(search, searchBudget::pause);
+    words = new WordFinder(searchBudget);
   }
 
   void offer(Segment segment) {
@@ -51,7 +56,8 @@ final class BestMatches {
       return;
     }
     try {
-      offer(segment, new SegmentQuery(segment, search.clause(), Long.MAX_VALUE, words, effort));
+      offer(
+          segment, new SegmentQuery(segment, search.clause(), Long.MAX_VALUE, words, searchBudget));
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     }

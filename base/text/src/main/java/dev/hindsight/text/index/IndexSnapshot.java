@@ -37,16 +37,17 @@ public final class IndexSnapshot implements AutoCloseable {
    * @param isCheapToTest whether a scan would only look for substrings, and split nothing into
    *     words
    */
-  public @Nullable Candidates candidates(Clause clause, boolean isCheapToTest, Effort effort) {
+  public @Nullable Candidates candidates(
+      Clause clause, boolean isCheapToTest, SearchBudget searchBudget) {
     long size = segments.stream().mapToLong(Segment::size).sum();
     long left =
         size / (isCheapToTest ? ROWS_PER_CANDIDATE_OF_SUBSTRING : ROWS_PER_CANDIDATE_OF_SEARCH);
     long mostWords = isCheapToTest ? FEW_WORDS + size / TERMS_PER_WORD : Long.MAX_VALUE;
     List<SegmentQuery> queries = new ArrayList<>();
-    WordFinder words = new WordFinder(effort);
+    WordFinder words = new WordFinder(searchBudget);
     segments.sort(Comparator.comparingInt(Segment::size).reversed());
     for (Segment segment : segments) {
-      queries.add(new SegmentQuery(segment, clause, mostWords, words, effort));
+      queries.add(new SegmentQuery(segment, clause, mostWords, words, searchBudget));
       left -= queries.getLast().mostMatches();
       if (left < 0) {
         return null;
@@ -60,8 +61,9 @@ public final class IndexSnapshot implements AutoCloseable {
    *
    * @param rowsOf how many rows the reader has for an object. It need not count past those wanted.
    */
-  public Candidates best(Search search, int rows, IntUnaryOperator rowsOf, Effort effort) {
-    BestMatches best = new BestMatches(search, rows, rowsOf, terms, effort);
+  public Candidates best(
+      Search search, int rows, IntUnaryOperator rowsOf, SearchBudget searchBudget) {
+    BestMatches best = new BestMatches(search, rows, rowsOf, terms, searchBudget);
     // Those of short texts come first, and the others can often be passed over.
     segments.sort(Comparator.comparingInt(segment -> segment.length(segment.size() - 1, 1)));
     segments.forEach(best::offer);

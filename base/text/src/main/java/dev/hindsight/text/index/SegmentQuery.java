@@ -37,13 +37,14 @@ final class SegmentQuery {
 
   private final Segment segment;
   private final WordFinder words;
-  private final Effort effort;
+  private final SearchBudget searchBudget;
   private final Part whole;
 
-  SegmentQuery(Segment segment, Clause clause, long mostWords, WordFinder words, Effort effort) {
+  SegmentQuery(
+      Segment segment, Clause clause, long mostWords, WordFinder words, SearchBudget searchBudget) {
     this.segment = segment;
     this.words = words;
-    this.effort = effort;
+    this.searchBudget = searchBudget;
     whole =
         InMemory.get(
             () -> either(List.of(part(clause, mostWords), marked(Segment.UNREAD, clause))));
@@ -108,7 +109,7 @@ final class SegmentQuery {
   }
 
   private Part part(WordUnion found, float weight) {
-    effort.reserve(found.finish());
+    searchBudget.reserve(found.finish());
     return new Part(
         new BoostQuery(found, weight),
         found.mostMatches(),

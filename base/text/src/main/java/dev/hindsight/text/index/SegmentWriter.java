@@ -68,21 +68,22 @@ final class SegmentWriter {
     void addTo(IndexWriter writer) throws IOException;
   }
 
-  private final Workshop workshop;
+  private final SegmentFactory segmentFactory;
   private final List<Closeable> resources = new ArrayList<>();
   private final int[] ends = new int[Scorer.MOST_LENGTH + 1];
   private long textBytes;
   private boolean isInHeap;
   private long bytes;
 
-  private SegmentWriter(Workshop workshop) {
-    this.workshop = workshop;
+  private SegmentWriter(SegmentFactory segmentFactory) {
+    this.segmentFactory = segmentFactory;
   }
 
   /** Of the ranks from one and below another, of which there is at least one. */
-  static Segment write(RankOrder order, int from, int to, TermReader terms, Workshop workshop)
+  static Segment write(
+      RankOrder order, int from, int to, TermReader terms, SegmentFactory segmentFactory)
       throws IOException {
-    SegmentWriter writer = new SegmentWriter(workshop);
+    SegmentWriter writer = new SegmentWriter(segmentFactory);
     try {
       return writer.write(order, from, to, terms);
     } catch (IOException | RuntimeException | Error failure) {
@@ -99,9 +100,10 @@ final class SegmentWriter {
       textBytes += term.length();
     }
     isInHeap =
-        textBytes <= MOST_TEXT_BYTES_IN_HEAP && workshop.heapText().tryAcquire((int) textBytes);
+        textBytes <= MOST_TEXT_BYTES_IN_HEAP
+            && segmentFactory.heapText().tryAcquire((int) textBytes);
     if (isInHeap) {
-      Semaphore room = workshop.heapText();
+      Semaphore room = segmentFactory.heapText();
       int taken = (int) textBytes;
       resources.add(() -> room.release(taken));
     }
@@ -142,7 +144,7 @@ final class SegmentWriter {
     List<Field> document = List.of(new Field(Segment.TOKENS, grams, POSTINGS), value);
     TermsEnum words = Terms.getTerms(texts, Segment.TOKENS).iterator();
     for (BytesRef word; (word = words.next()) != null; ) {
-      workshop.checkWanted().run();
+      segmentFactory.checkWanted().run();
       grams.setReader(new StringReader(word.utf8ToString() + Segment.WORD_END));
       value.setBytesValue(word);
       writer.addDocument(document);
@@ -153,7 +155,7 @@ final class SegmentWriter {
     if (isInHeap) {
       return writing.apply(kept(new ByteBuffersDirectory()));
     }
-    Path folder = workshop.newFolder(textBytes);
+    Path folder = segmentFactory.newFolder(textBytes);
     try {
       return writing.apply(kept(new MMapDirectory(folder, NoLockFactory.INSTANCE)));
     } finally {

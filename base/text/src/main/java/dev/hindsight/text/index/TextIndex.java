@@ -68,7 +68,7 @@ final class TextIndex implements ObjectWatcher {
 
   private final Corpus corpus;
   private final IndexScope scope;
-  private final Workshop workshop;
+  private final SegmentFactory segmentFactory;
   private final Executor threads;
   private final LongAdder written = new LongAdder();
   private volatile boolean dropped;
@@ -88,7 +88,7 @@ final class TextIndex implements ObjectWatcher {
     this.corpus = corpus;
     this.scope = scope;
     this.threads = threads;
-    workshop = new Workshop(corpus, folder, heapText, this::checkWanted);
+    segmentFactory = new SegmentFactory(corpus, folder, heapText, this::checkWanted);
   }
 
   /** Indexes what is there, and follows what comes. It blocks. */
@@ -97,7 +97,7 @@ final class TextIndex implements ObjectWatcher {
         () -> {
           IdSet present = new IdSet();
           long version = corpus.watch(scope, id -> claim(id, present), this);
-          publish(workshop.write(present::forEach), null, List.of());
+          publish(segmentFactory.write(present::forEach), null, List.of());
           firstVersion = version;
         });
     if (dropped) {
@@ -129,7 +129,7 @@ final class TextIndex implements ObjectWatcher {
     attempt(
         () -> {
           Arrays.stream(objects).forEach(id -> claim(id, ids));
-          publish(workshop.write(ids::forEach), batch, List.of());
+          publish(segmentFactory.write(ids::forEach), batch, List.of());
         });
   }
 
@@ -161,7 +161,8 @@ final class TextIndex implements ObjectWatcher {
       start(
           () -> {
             publish(
-                workshop.write(each -> Arrays.stream(full.visible, 0, full.count).forEach(each)),
+                segmentFactory.write(
+                    each -> Arrays.stream(full.visible, 0, full.count).forEach(each)),
                 full,
                 List.of());
             synchronized (this) {
@@ -213,7 +214,7 @@ final class TextIndex implements ObjectWatcher {
       start(
           () ->
               publish(
-                  workshop.write(each -> parts.forEach(part -> part.forEachId(each))),
+                  segmentFactory.write(each -> parts.forEach(part -> part.forEachId(each))),
                   null,
                   merged));
     }

@@ -1,7 +1,7 @@
 package dev.hindsight.text.index;
 
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.ScaledTime;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,7 +80,7 @@ public final class TextIndexes {
 
     // Under the lock.
     long balance;
-    long usedNanos = Clock.nanos();
+    long usedNanos = ScaledTime.nanos();
     long restUntilNanos = usedNanos;
     double bytesEach = USUAL_BYTES;
     long expectedBytes;
@@ -167,9 +167,9 @@ public final class TextIndexes {
     TextIndex index = account.index;
     long income = index == null ? tested : account.served.sumThenReset() * triples;
     long upkeep = index == null ? 0 : TESTS_PER_WRITE * index.takeWritten();
-    account.usedNanos = income > 0 ? Clock.nanos() : account.usedNanos;
+    account.usedNanos = income > 0 ? ScaledTime.nanos() : account.usedNanos;
     account.balance =
-        Clock.nanos() - account.usedNanos > UNUSED_NANOS
+        ScaledTime.nanos() - account.usedNanos > UNUSED_NANOS
             ? 0
             : Math.min(MOST_SAVED_SCANS * triples, account.balance + income - upkeep);
     if (index == null) {
@@ -181,14 +181,14 @@ public final class TextIndexes {
       long balance = account.balance;
       drop(account, "most of its terms are gone");
       account.balance = balance;
-      account.restUntilNanos = Clock.nanos();
+      account.restUntilNanos = ScaledTime.nanos();
     } else if (index.isReady()) {
       account.bytesEach = (double) index.bytes() / triples;
     }
   }
 
   private boolean isDue(IndexScope scope, Account account, long roomBytes) {
-    if (stopped || account.index != null || Clock.nanos() - account.restUntilNanos < 0) {
+    if (stopped || account.index != null || ScaledTime.nanos() - account.restUntilNanos < 0) {
       return false;
     }
     long triples = corpus.triples(scope);
@@ -246,7 +246,7 @@ public final class TextIndexes {
       index.drop();
       account.index = null;
       account.balance = 0;
-      account.restUntilNanos = Clock.nanos() + REST_NANOS;
+      account.restUntilNanos = ScaledTime.nanos() + REST_NANOS;
     }
   }
 

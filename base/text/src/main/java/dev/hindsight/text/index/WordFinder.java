@@ -28,11 +28,11 @@ final class WordFinder {
 
   private static final int MOST_WORDS_TRIED_NEAR = 1024;
 
-  private final Effort effort;
+  private final SearchBudget searchBudget;
   private long tried;
 
-  WordFinder(Effort effort) {
-    this.effort = effort;
+  WordFinder(SearchBudget searchBudget) {
+    this.searchBudget = searchBudget;
   }
 
   /** {@link #near} takes about as long as listing so many words. */
@@ -126,7 +126,7 @@ final class WordFinder {
 
   void near(Segment segment, Clause.Fuzzy fuzzy, WordUnion[] byEdits) throws IOException {
     TermsEnum words = tokensOf(segment.texts);
-    for (Map.Entry<BytesRef, Integer> found : segment.graphs.near(fuzzy, effort).entrySet()) {
+    for (Map.Entry<BytesRef, Integer> found : segment.graphs.near(fuzzy, searchBudget).entrySet()) {
       pauseAtTimes();
       words.seekExact(found.getKey());
       byEdits[found.getValue()].add(words);
@@ -136,7 +136,7 @@ final class WordFinder {
   /** For each word or document that the search looks at. */
   void pauseAtTimes() {
     if (++tried % STEPS_BETWEEN_PAUSES == 0) {
-      effort.pause();
+      searchBudget.pause();
     }
   }
 }

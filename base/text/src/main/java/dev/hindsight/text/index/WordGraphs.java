@@ -113,15 +113,15 @@ final class WordGraphs {
   }
 
   /** The words that are near enough, in order, each with its edits. */
-  Map<BytesRef, Integer> near(Clause.Fuzzy fuzzy, Effort effort) throws IOException {
+  Map<BytesRef, Integer> near(Clause.Fuzzy fuzzy, SearchBudget searchBudget) throws IOException {
     Map<BytesRef, Integer> found = new TreeMap<>();
     if (!graphs.isEmpty()) {
       int most = fuzzy.mostEdits();
       int sure = Math.max(0, fuzzy.word().codePointCount(0, fuzzy.word().length()) - most);
-      new Walk(graphs.getFirst(), fuzzy.word(), most, effort)
+      new Walk(graphs.getFirst(), fuzzy.word(), most, searchBudget)
           .withAtFirst(most - 1, sure - sure / 2)
           .forEach((word, edits) -> found.put(new BytesRef(word), edits));
-      new Walk(graphs.getLast(), reversed(fuzzy.word()), most, effort)
+      new Walk(graphs.getLast(), reversed(fuzzy.word()), most, searchBudget)
           .withAtFirst(0, sure / 2)
           .forEach((word, edits) -> found.put(new BytesRef(reversed(word)), edits));
     }
@@ -132,7 +132,7 @@ final class WordGraphs {
     private final FST<Object> graph;
     private final FST.BytesReader in;
     private final int mostEdits;
-    private final Effort effort;
+    private final SearchBudget searchBudget;
     private final EditDistance distance;
     private final int[][] inReach;
     private final Map<String, Integer> found = new HashMap<>();
@@ -144,10 +144,10 @@ final class WordGraphs {
     private int earlyCharacters;
     private int steps;
 
-    Walk(FST<Object> graph, String word, int mostEdits, Effort effort) {
+    Walk(FST<Object> graph, String word, int mostEdits, SearchBudget searchBudget) {
       this.graph = graph;
       this.mostEdits = mostEdits;
-      this.effort = effort;
+      this.searchBudget = searchBudget;
       in = graph.getBytesReader();
       distance = new EditDistance(word, mostEdits);
       inReach = distance.inReach();
@@ -191,7 +191,7 @@ final class WordGraphs {
 
     private void enter(int depth, int spent) throws IOException {
       if (++steps % STEPS_BETWEEN_PAUSES == 0) {
-        effort.pause();
+        searchBudget.pause();
       }
       if (path.get(depth).isFinal() && distance.at(depth) <= mostEdits) {
         StringBuilder word = new StringBuilder();

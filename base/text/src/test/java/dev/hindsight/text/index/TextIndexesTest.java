@@ -41,8 +41,8 @@ import org.junit.jupiter.api.io.TempDir;
 class TextIndexesTest {
   private static final IndexScope LABEL = new IndexScope(1, IndexScope.ALL_STORES);
   private static final long AMPLE = 1L << 30;
-  private static final Effort FREE =
-      new Effort() {
+  private static final SearchBudget FREE =
+      new SearchBudget() {
         @Override
         public void pause() {}
 
@@ -306,8 +306,8 @@ class TextIndexesTest {
         .forEach(number -> labels.intern(Term.string(number + (number % 2 == 0 ? " a" : " b"))));
     build(0);
     AtomicInteger pauses = new AtomicInteger();
-    Effort counted =
-        new Effort() {
+    SearchBudget counted =
+        new SearchBudget() {
           @Override
           public void pause() {
             pauses.incrementAndGet();

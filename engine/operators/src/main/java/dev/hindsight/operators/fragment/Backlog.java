@@ -1,8 +1,8 @@
 package dev.hindsight.operators.fragment;
 
+import dev.hindsight.core.AttemptBudget;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Tries;
 import dev.hindsight.wire.Fiber;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -84,7 +84,7 @@ final class Backlog {
       computedNanos = System.nanoTime();
       isLong = Fiber.isLong();
       if (!judged && !isLong && isBehindWithAll(this, computedNanos)) {
-        allowedNanos = tries.tryTake() ? TRY_NANOS : MOMENT_NANOS;
+        allowedNanos = attemptBudget.tryTake() ? TRY_NANOS : MOMENT_NANOS;
       }
       judged = true;
       if (allowedNanos > 0) {
@@ -116,7 +116,7 @@ final class Backlog {
     @Override
     public void close() {
       if (allowedNanos == TRY_NANOS) {
-        tries.giveBack();
+        attemptBudget.giveBack();
       }
       if (line == null) {
         Line others = lines.get(kind);
@@ -130,7 +130,7 @@ final class Backlog {
   }
 
   private final Map<Kind, Line> lines = new HashMap<>();
-  private final Tries tries = new Tries(1);
+  private final AttemptBudget attemptBudget = new AttemptBudget(1);
 
   /**
    * Lets a run in.
@@ -146,7 +146,7 @@ final class Backlog {
     }
     if (now - line.admittedNanos >= PROBE_NANOS || !isBehind(line, entry, now)) {
       line.admittedNanos = now;
-    } else if (tries.tryTake()) {
+    } else if (attemptBudget.tryTake()) {
       entry.judged = true;
       entry.allowedNanos = TRY_NANOS;
     } else {

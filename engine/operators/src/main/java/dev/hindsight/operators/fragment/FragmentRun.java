@@ -196,7 +196,7 @@ final class FragmentRun extends ShardRun {
       turnPage();
     } else {
       deadline.check();
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
   }
 

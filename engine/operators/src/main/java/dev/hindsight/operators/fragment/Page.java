@@ -166,7 +166,7 @@ public final class Page {
 
   private static void breatheAt(int row) {
     if (row % ROWS_PER_BREATH == ROWS_PER_BREATH - 1) {
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
   }
 

@@ -83,7 +83,7 @@ final class SpillingLongs implements AutoCloseable {
 
   /** Does work that gets and sets values, of this array and of any that is no larger. */
   <T> T use(Supplier<T> work) {
-    return file == null ? Fiber.inOneGo(size, work) : onDisk(work);
+    return file == null ? Fiber.offload(size, work) : onDisk(work);
   }
 
   private static <T> T onDisk(Supplier<T> work) {

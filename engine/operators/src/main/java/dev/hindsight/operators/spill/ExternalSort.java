@@ -36,8 +36,8 @@ public final class ExternalSort implements AutoCloseable {
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("spill").factory());
   private CompletableFuture<List<byte[][]>> pending = CompletableFuture.completedFuture(List.of());
-  private Chunk filling = new Chunk();
-  private Chunk writing = new Chunk();
+  private SortBuffer filling = new SortBuffer();
+  private SortBuffer writing = new SortBuffer();
   private @Nullable Iterator<byte[][]> piece;
 
   /** Of the chunk that is filling. */
@@ -70,7 +70,7 @@ public final class ExternalSort implements AutoCloseable {
     if (filling.isFull(chunkBytes)) {
       readerBytes.add(SpillFile.bytesToRead(longestRecord));
       longestRecord = 0;
-      Chunk full = filling;
+      SortBuffer full = filling;
       start(
           () -> {
             written.add(write(full.sorted()));
@@ -85,9 +85,9 @@ public final class ExternalSort implements AutoCloseable {
   /** The next record in order, or null after the last. */
   public byte @Nullable [][] next() {
     if (piece == null) {
-      Chunk last = filling;
+      SortBuffer last = filling;
       long besideReaders = last.bytesHeld() + passingBytes / 2;
-      writing = new Chunk();
+      writing = new SortBuffer();
       long room = memory.account().roomBytes() + memory.bytes() - besideReaders;
       combineLists(Math.max(LEAST_READER_BYTES, room / 2), besideReaders);
       memory.resize(besideReaders + sum(readerBytes));
@@ -150,7 +150,7 @@ public final class ExternalSort implements AutoCloseable {
     return file.write(records);
   }
 
-  private List<byte[][]> beginMerge(Chunk last) {
+  private List<byte[][]> beginMerge(SortBuffer last) {
     written.add(last.sorted());
     merge = new Merge(written);
     return nextPiece();

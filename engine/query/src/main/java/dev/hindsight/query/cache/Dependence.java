@@ -7,8 +7,8 @@ import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Footprint;
-import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Pattern;
+import dev.hindsight.query.plan.QueryBlocks;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -25,8 +25,8 @@ record Dependence(
   /** Written when a graph is listed, or a prefix claimed or given up. */
   static final Region HOMES = ReadSet.GRAPH_NAMES;
 
-  static Dependence of(Outline outline) {
-    List<Pattern> patterns = Pattern.allOf(outline.shape());
+  static Dependence of(QueryBlocks blocks) {
+    List<Pattern> patterns = Pattern.allOf(blocks.shape());
     return new Dependence(
         patterns,
         patterns.stream()
@@ -37,7 +37,7 @@ record Dependence(
             .distinct()
             .toList(),
         patterns.stream().anyMatch(pattern -> !(pattern.predicate() instanceof Operand.Constant)),
-        outline.listsCatalog());
+        blocks.listsCatalog());
   }
 
   /** All that a query may look up, for when its run has looked up too much to list. */

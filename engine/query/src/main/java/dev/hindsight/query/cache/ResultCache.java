@@ -9,9 +9,9 @@ import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Summary;
+import dev.hindsight.core.Doorkeeper;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.MemoryAccount;
-import dev.hindsight.core.Sightings;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
@@ -22,7 +22,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -155,7 +155,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
           .build();
 
   /** A result is kept only from its second sighting on. */
-  private final Sightings sightings = new Sightings();
+  private final Doorkeeper doorkeeper = new Doorkeeper();
 
   private final Refills refills = new Refills();
   private final SharedWork<Key> running = new SharedWork<>();
@@ -248,7 +248,9 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     if (known == null) {
       // Outside the cache's lock, since a wide shape's outline lets other fibers run.
       known =
-          Optional.of(Outline.of(shape)).filter(Outline::dependsOnDataAlone).map(Dependence::of);
+          Optional.of(QueryBlocks.of(shape))
+              .filter(QueryBlocks::dependsOnDataAlone)
+              .map(Dependence::of);
       dependences.put(shape.id(), known);
     }
     return known;
@@ -267,7 +269,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     if (entry != null && answers(entry, key, query, sink)) {
       return;
     }
-    if (entry == null && !sightings.again(key.hashCode())) {
+    if (entry == null && !doorkeeper.again(key.hashCode())) {
       count(Miss.NEW);
       next.run(query, sink);
       return;

@@ -125,7 +125,7 @@ final class BlockDraft {
     return switch (operation) {
       case Operation.Service _ -> false;
       case Operation.Subquery subquery
-          when subquery.modifiers().stream().anyMatch(Chance::chooses) ->
+          when subquery.modifiers().stream().anyMatch(Volatility::chooses) ->
           false;
       default -> !draws(operation) && operation.blocks().stream().allMatch(Block::repeatable);
     };

@@ -17,24 +17,24 @@ final class Cardinalities {
    */
   private static final double HUB_BIAS = 0.4;
 
-  private final Outline outline;
+  private final QueryBlocks blocks;
   private final long shapeClass;
   private final Sources sources;
   private final CountSums tallies;
   private final CountSums.@Nullable Tally[] byItem;
   private final long[] predicateHashes;
 
-  Cardinalities(Outline outline, Catalog catalog, long shapeClass, Sources sources) {
-    this.outline = outline;
+  Cardinalities(QueryBlocks blocks, Catalog catalog, long shapeClass, Sources sources) {
+    this.blocks = blocks;
     this.shapeClass = shapeClass;
     this.sources = sources;
     tallies = CountSums.of(catalog);
-    byItem = new CountSums.Tally[outline.items()];
-    predicateHashes = new long[outline.items()];
+    byItem = new CountSums.Tally[blocks.items()];
+    predicateHashes = new long[blocks.items()];
   }
 
   /** Matches for each row, when only the variables in {@code bound} restrict the pattern. */
-  double fanOut(Item item, Pattern pattern, Flow flow, Slots bound) {
+  double fanOut(Item item, Pattern pattern, RowEstimate estimate, Slots bound) {
     CountSums.Tally tally = tally(item, pattern);
     Counts counts = tally.counts();
     if (sources.of(item.id()) == 0) {
@@ -43,8 +43,8 @@ final class Cardinalities {
     double triples = (double) Math.max(1, counts.triples());
     double matches =
         triples
-            * share(item, pattern, true, tally, flow, bound)
-            * share(item, pattern, false, tally, flow, bound);
+            * share(item, pattern, true, tally, estimate, bound)
+            * share(item, pattern, false, tally, estimate, bound);
     if (pattern.fixedPredicate() == null && isBound(pattern.predicate(), bound)) {
       matches /= 10;
     }
@@ -63,26 +63,26 @@ final class Cardinalities {
   }
 
   /** The flow after a pattern, with the origins of the variables that it binds. */
-  Flow after(Item item, Pattern pattern, Flow flow, double fanOut) {
+  RowEstimate after(Item item, Pattern pattern, RowEstimate estimate, double fanOut) {
     Counts counts = tally(item, pattern).counts();
-    Flow next = flow.after(item.variables(), fanOut);
-    double reached = flow.distinct(pattern.variables().and(flow.possible())) * fanOut;
-    long signature = signature(item, pattern, flow, flow.possible(), false);
+    RowEstimate next = estimate.after(item.variables(), fanOut);
+    double reached = estimate.distinct(pattern.variables().and(estimate.possible())) * fanOut;
+    long signature = signature(item, pattern, estimate, estimate.possible(), false);
     for (int end = 0; end < 2; end++) {
       if ((end == 0 ? pattern.subject() : pattern.object()) instanceof Operand.Variable(int slot)
-          && !flow.possible().has(slot)) {
+          && !estimate.possible().has(slot)) {
         double domain =
             (double) Math.max(1, (end == 0 ? counts.subjects() : counts.objects()).distinct());
         next =
             next.withOrigin(
-                slot, new Flow.Origin(Math.min(reached, domain), domain, signature + end));
+                slot, new RowEstimate.Origin(Math.min(reached, domain), domain, signature + end));
       }
     }
     return next;
   }
 
   /** A hash of what a step asks and, if {@code deep}, of what bound its variables. */
-  long signature(Item item, Pattern pattern, Flow flow, Slots bound, boolean deep) {
+  long signature(Item item, Pattern pattern, RowEstimate estimate, Slots bound, boolean deep) {
     tally(item, pattern);
     long hash = predicateHashes[item.id()];
     for (int end = 0; end < 2; end++) {
@@ -92,23 +92,23 @@ final class Cardinalities {
               hash,
               switch (place) {
                 case Operand.Variable(int slot) when bound.has(slot) ->
-                    deep ? flow.origin(slot).signature() + 2 : 2;
+                    deep ? estimate.origin(slot).signature() + 2 : 2;
                 case Operand.Variable _ -> 1;
                 case Operand.Parameter _ ->
-                    8L + ShapeClass.weight(outline, shapeClass, item.id(), end == 0);
+                    8L + ShapeClass.weight(blocks, shapeClass, item.id(), end == 0);
                 case Operand.Constant(Term term) -> term.hash();
               });
     }
     return hash;
   }
 
-  static long signature(Expression expression, Flow flow) {
+  static long signature(Expression expression, RowEstimate estimate) {
     return switch (expression) {
-      case Operand.Variable(int slot) -> flow.origin(slot).signature();
+      case Operand.Variable(int slot) -> estimate.origin(slot).signature();
       case Expression.Call(var function, var arguments) -> {
         long hash = function.hashCode();
         for (Expression argument : arguments) {
-          hash = mix(hash, signature(argument, flow));
+          hash = mix(hash, signature(argument, estimate));
         }
         yield hash;
       }
@@ -142,7 +142,12 @@ final class Cardinalities {
 
   /** The share of the predicate's triples that agree with one end of the pattern. */
   private double share(
-      Item item, Pattern pattern, boolean subject, CountSums.Tally tally, Flow flow, Slots bound) {
+      Item item,
+      Pattern pattern,
+      boolean subject,
+      CountSums.Tally tally,
+      RowEstimate estimate,
+      Slots bound) {
     Degrees degrees = subject ? tally.counts().subjects() : tally.counts().objects();
     double[] byWeight = subject ? tally.subjectsByWeight() : tally.objectsByWeight();
     double triples = (double) Math.max(1, tally.counts().triples());
@@ -152,12 +157,12 @@ final class Cardinalities {
     double degree =
         switch (subject ? pattern.subject() : pattern.object()) {
           case Operand.Variable(int slot) when bound.has(slot) ->
-              biased * Math.sqrt(Math.min(1, distinct / flow.origin(slot).domain()));
+              biased * Math.sqrt(Math.min(1, distinct / estimate.origin(slot).domain()));
           case Operand.Variable _ -> triples;
           case Operand.Constant(Term term) ->
               Math.max(byWeight[0], (double) degrees.heavyDegree(term.hash()));
           case Operand.Parameter _ ->
-              byWeight[ShapeClass.weight(outline, shapeClass, item.id(), subject)];
+              byWeight[ShapeClass.weight(blocks, shapeClass, item.id(), subject)];
         };
     return Math.min(1, degree / triples);
   }

@@ -18,46 +18,49 @@ final class CostModel {
   private final Sources sources;
   private final Cardinalities cardinalities;
   private final Estimates estimates;
-  private final BiFunction<Block, Flow, Partial> optimizer;
+  private final BiFunction<Block, RowEstimate, PartialPlan> optimizer;
 
   /** What an item does, apart from where it runs. */
-  private record Effect(double fanOut, double micros, boolean learnable, List<Partial> nested) {}
+  private record Effect(
+      double fanOut, double micros, boolean learnable, List<PartialPlan> nested) {}
 
   CostModel(
       Sources sources,
       Cardinalities cardinalities,
       Estimates estimates,
-      BiFunction<Block, Flow, Partial> optimizer) {
+      BiFunction<Block, RowEstimate, PartialPlan> optimizer) {
     this.sources = sources;
     this.cardinalities = cardinalities;
     this.estimates = estimates;
     this.optimizer = optimizer;
   }
 
-  Partial append(Partial plan, int position, Choices.Method method, long entry) {
+  PartialPlan append(PartialPlan plan, int position, Choices.Method method, long entry) {
     Item item = plan.block().items().get(position);
-    Flow flow = plan.flow();
+    RowEstimate estimate = plan.estimate();
     boolean whole = Optimizer.sendsAll(item, method);
     Site site =
         plan.site() == null || !whole
             ? null
-            : plan.site().extend(item, flow.certain(), flow.possible(), sources);
+            : plan.site().extend(item, estimate.certain(), estimate.possible(), sources);
     boolean joins = site != null;
     if (!joins) {
-      site = Site.start(item, flow.certain(), flow.possible().isEmpty(), sources);
+      site = Site.start(item, estimate.certain(), estimate.possible().isEmpty(), sources);
     }
-    Slots keys = Optimizer.keys(item, method, flow.possible());
-    double keyCount = flow.distinct(keys);
+    Slots keys = Optimizer.keys(item, method, estimate.possible());
+    double keyCount = estimate.distinct(keys);
     boolean local = !joins && sources.isLocal(item.id());
     double sharing =
-        joins ? plan.sharing() : local ? 1 : keyCount / Math.max(flow.rows(), Double.MIN_NORMAL);
+        joins
+            ? plan.sharing()
+            : local ? 1 : keyCount / Math.max(estimate.rows(), Double.MIN_NORMAL);
     double micros = joins ? plan.settledMicros() : plan.micros();
 
     // History must not take what a text index gives for the rows of a plain scan.
-    boolean searches = local && TextSearches.startsAt(item, plan.block(), flow.possible());
-    long signature = signature(item, flow) + (searches ? 1 : 0);
+    boolean searches = local && TextSearches.startsAt(item, plan.block(), estimate.possible());
+    long signature = signature(item, estimate) + (searches ? 1 : 0);
     Step step = new Step(item.id(), plan.placed().fingerprint(), entry, signature);
-    Effect effect = effect(item, method, flow);
+    Effect effect = effect(item, method, estimate);
     if (searches && effect.fanOut > SEARCH_ROWS) {
       effect = new Effect(SEARCH_ROWS, 0, true, List.of());
     }
@@ -68,14 +71,14 @@ final class CostModel {
                 ? estimates.fanOutOfWhole(step, effect.fanOut)
                 : estimates.fanOut(step, effect.fanOut);
     int cells = item.variables().possible().minus(keys).size();
-    Flow next;
+    RowEstimate next;
     if (item.operation() instanceof Pattern pattern) {
       Lookup lookup = Lookup.of(item, pattern, keys);
       double least = estimates.leastMatches(lookup);
       fanOut = whole ? Math.max(fanOut, least) : fanOut;
       // Such a pattern is read once, and pairs each row with about one match.
       boolean byValue = ValueJoins.follows(plan, item);
-      next = cardinalities.after(item, pattern, flow, byValue ? Math.min(1, fanOut) : fanOut);
+      next = cardinalities.after(item, pattern, estimate, byValue ? Math.min(1, fanOut) : fanOut);
       double fetched =
           whole
               ? fanOut
@@ -84,16 +87,16 @@ final class CostModel {
                       item.id(),
                       Step.OF_LISTS,
                       entry,
-                      cardinalities.signature(item, pattern, flow, keys, true)),
-                  cardinalities.fanOut(item, pattern, flow, keys));
+                      cardinalities.signature(item, pattern, estimate, keys, true)),
+                  cardinalities.fanOut(item, pattern, estimate, keys));
       fetched = Math.max(fetched, least);
-      double probes = byValue ? Math.min(1, flow.rows()) : flow.rows() * sharing;
+      double probes = byValue ? Math.min(1, estimate.rows()) : estimate.rows() * sharing;
       micros += probes * (Work.PROBE_MICROS + fetched * Work.ENTRY_MICROS);
       micros +=
           joins || local ? 0 : dispatch(item, pattern, lookup, keys.size(), keyCount, fetched);
       micros += whole ? 0 : probes * fetched * cells * Work.CELL_MICROS;
     } else {
-      next = withOrigins(item, effect, flow, flow.after(item.variables(), fanOut), step);
+      next = withOrigins(item, effect, estimate, estimate.after(item.variables(), fanOut), step);
       // Its own blocks were costed as if the gateway drove them; in a store their messages are
       // free.
       double own =
@@ -108,7 +111,7 @@ final class CostModel {
     }
     micros += next.rows() * Work.ROW_MICROS;
     Site open = whole ? site : null;
-    return new Partial(
+    return new PartialPlan(
         plan.block(),
         plan.placed().with(position),
         next,
@@ -117,7 +120,7 @@ final class CostModel {
         sharing,
         open == null ? 0 : cells + (joins ? plan.cells() : 0),
         plan,
-        new Choices.Move(position, method, step, flow.rows(), effect.fanOut, fanOut),
+        new Choices.Move(position, method, step, estimate.rows(), effect.fanOut, fanOut),
         effect.nested);
   }
 
@@ -153,10 +156,11 @@ final class CostModel {
             * (copies * keyWidth * Work.KEY_MICROS + Math.max(0, copies - 1) * Work.PROBE_MICROS);
   }
 
-  private long signature(Item item, Flow flow) {
+  private long signature(Item item, RowEstimate estimate) {
     return switch (item.operation()) {
-      case Pattern pattern -> cardinalities.signature(item, pattern, flow, flow.possible(), true);
-      case Operation.Test(var condition) -> Cardinalities.signature(condition, flow);
+      case Pattern pattern ->
+          cardinalities.signature(item, pattern, estimate, estimate.possible(), true);
+      case Operation.Test(var condition) -> Cardinalities.signature(condition, estimate);
       default -> {
         long hash =
             (long) item.operation().getClass().getSimpleName().hashCode()
@@ -165,12 +169,12 @@ final class CostModel {
                     : 0);
         if (item.operation() instanceof Operation.Walk walk) {
           hash +=
-              (flow.possible().containsAll(Slots.of(walk.closure().subject())) ? 1 : 0)
-                  + (flow.possible().containsAll(Slots.of(walk.closure().object())) ? 2 : 0);
+              (estimate.possible().containsAll(Slots.of(walk.closure().subject())) ? 1 : 0)
+                  + (estimate.possible().containsAll(Slots.of(walk.closure().object())) ? 2 : 0);
         }
         for (Block block : item.operation().blocks()) {
           for (Item inner : block.items()) {
-            hash = Cardinalities.mix(hash, signature(inner, flow));
+            hash = Cardinalities.mix(hash, signature(inner, estimate));
           }
         }
         yield hash;
@@ -178,23 +182,26 @@ final class CostModel {
     };
   }
 
-  private Effect effect(Item item, Choices.Method method, Flow flow) {
-    double rows = Math.max(flow.rows(), Double.MIN_NORMAL);
+  private Effect effect(Item item, Choices.Method method, RowEstimate estimate) {
+    double rows = Math.max(estimate.rows(), Double.MIN_NORMAL);
     return switch (item.operation()) {
       case Pattern pattern ->
           new Effect(
-              cardinalities.fanOut(item, pattern, flow, flow.possible()), 0, true, List.of());
-      case Operation.Walk walk -> walk(walk, method, flow);
+              cardinalities.fanOut(item, pattern, estimate, estimate.possible()),
+              0,
+              true,
+              List.of());
+      case Operation.Walk walk -> walk(walk, method, estimate);
       case Operation.Test(var condition) ->
           new Effect(
               Cardinalities.selectivity(condition), rows * EXPRESSION_MICROS, true, List.of());
       case Operation.Assign _ -> new Effect(1, rows * EXPRESSION_MICROS, false, List.of());
       case Operation.Extension(Block right) -> {
-        Partial inner = optimizer.apply(right, flow);
+        PartialPlan inner = optimizer.apply(right, estimate);
         yield new Effect(Math.max(1, fanOut(inner)), cost(inner, rows), false, List.of(inner));
       }
       case Operation.Exists(Block pattern, _, var keep) -> {
-        Partial inner = optimizer.apply(pattern, flow);
+        PartialPlan inner = optimizer.apply(pattern, estimate);
         double found = Math.clamp(fanOut(inner), 0.05, 0.8);
         yield new Effect(
             keep == null ? 1 : keep ? found : 1 - found,
@@ -203,16 +210,16 @@ final class CostModel {
             List.of(inner));
       }
       case Operation.Minus minus -> {
-        Partial inner = alone(minus.right(), flow);
+        PartialPlan inner = alone(minus.right(), estimate);
         yield new Effect(
             0.8,
-            inner.micros() + rows * inner.flow().rows() * Work.ROW_MICROS,
+            inner.micros() + rows * inner.estimate().rows() * Work.ROW_MICROS,
             true,
             List.of(inner));
       }
       case Operation.Union(var branches) -> {
-        List<Partial> inner =
-            branches.stream().map(branch -> optimizer.apply(branch, flow)).toList();
+        List<PartialPlan> inner =
+            branches.stream().map(branch -> optimizer.apply(branch, estimate)).toList();
         yield new Effect(
             inner.stream().mapToDouble(CostModel::fanOut).sum(),
             inner.stream().mapToDouble(branch -> cost(branch, rows)).sum(),
@@ -220,61 +227,65 @@ final class CostModel {
             inner);
       }
       case Operation.PerGraph each -> {
-        Partial inner = optimizer.apply(each.body(), flow);
+        PartialPlan inner = optimizer.apply(each.body(), estimate);
         yield new Effect(fanOut(inner), cost(inner, rows), false, List.of(inner));
       }
-      case Operation.Subquery subquery when !subquery.seeded(method, flow.certain()).isEmpty() -> {
-        Slots seeds = subquery.seeded(method, flow.certain());
-        double keys = Math.max(flow.distinct(seeds), Double.MIN_NORMAL);
-        Partial inner =
-            optimizer.apply(subquery.body(), new Flow(keys, seeds, seeds, flow.origins()));
+      case Operation.Subquery subquery
+          when !subquery.seeded(method, estimate.certain()).isEmpty() -> {
+        Slots seeds = subquery.seeded(method, estimate.certain());
+        double keys = Math.max(estimate.distinct(seeds), Double.MIN_NORMAL);
+        PartialPlan inner =
+            optimizer.apply(
+                subquery.body(), new RowEstimate(keys, seeds, seeds, estimate.origins()));
         yield new Effect(
-            modified(subquery, inner.flow()) / entryRows(inner),
+            modified(subquery, inner.estimate()) / entryRows(inner),
             cost(inner, keys),
             true,
             List.of(inner));
       }
       case Operation.Subquery subquery -> {
         Slots substituted = subquery.substituted();
-        Partial inner =
-            optimizer.apply(subquery.body(), flow.unit().after(Variables.bound(substituted), 1));
+        PartialPlan inner =
+            optimizer.apply(
+                subquery.body(), estimate.unit().after(Variables.bound(substituted), 1));
         yield new Effect(
-            joined(item, flow, modified(subquery, inner.flow())),
-            inner.micros() * Math.max(1, flow.distinct(substituted)),
+            joined(item, estimate, modified(subquery, inner.estimate())),
+            inner.micros() * Math.max(1, estimate.distinct(substituted)),
             true,
             List.of(inner));
       }
       case Operation.Values values ->
-          new Effect(joined(item, flow, values.size()), 0, false, List.of());
+          new Effect(joined(item, estimate, values.size()), 0, false, List.of());
       case Operation.GraphNames(_, Block probe, Block scan) ->
           new Effect(
-              joined(item, flow, UNKNOWN_ROWS),
+              joined(item, estimate, UNKNOWN_ROWS),
               0,
               false,
               List.of(
-                  optimizer.apply(probe, flow.after(item.variables(), 1)),
-                  optimizer.apply(scan, flow)));
-      case Operation.Service _ -> new Effect(joined(item, flow, UNKNOWN_ROWS), 0, false, List.of());
+                  optimizer.apply(probe, estimate.after(item.variables(), 1)),
+                  optimizer.apply(scan, estimate)));
+      case Operation.Service _ ->
+          new Effect(joined(item, estimate, UNKNOWN_ROWS), 0, false, List.of());
     };
   }
 
-  private Effect walk(Operation.Walk walk, Choices.Method method, Flow flow) {
+  private Effect walk(Operation.Walk walk, Choices.Method method, RowEstimate estimate) {
     Algebra.Closure path = Walks.oriented(walk, method);
-    List<Partial> nested = new ArrayList<>();
-    double starts = flow.distinct(Slots.of(path.subject()));
+    List<PartialPlan> nested = new ArrayList<>();
+    double starts = estimate.distinct(Slots.of(path.subject()));
     double perRow = 1;
     if (method == Choices.Method.FETCH) {
-      nested.add(alone(walk.starts(), flow));
-      starts = nested.getFirst().flow().rows();
+      nested.add(alone(walk.starts(), estimate));
+      starts = nested.getFirst().estimate().rows();
       perRow = starts;
     } else if (walk.checks(path.subject())) {
-      nested.add(optimizer.apply(walk.membership(), from(walk.closure().from(), starts, flow)));
+      nested.add(optimizer.apply(walk.membership(), from(walk.closure().from(), starts, estimate)));
     }
     double micros = nested.isEmpty() ? 0 : nested.getFirst().micros();
-    Partial step = optimizer.apply(walk.step(), from(path.from(), starts, flow));
+    PartialPlan step = optimizer.apply(walk.step(), from(path.from(), starts, estimate));
     nested.add(step);
     double branching = fanOut(step);
-    double domain = step.flow().origin(path.to()).domain();
+    double domain = step.estimate().origin(path.to()).domain();
     double reach =
         path.transitive()
             ? Math.min(
@@ -284,7 +295,7 @@ final class CostModel {
     micros +=
         cost(step, starts) * (path.transitive() ? WALK_LEVELS : 1)
             + starts * reach * (Work.KEY_MICROS + Work.PROBE_MICROS + Work.CELL_MICROS);
-    boolean closed = flow.possible().containsAll(Slots.of(path.object()));
+    boolean closed = estimate.possible().containsAll(Slots.of(path.object()));
     return new Effect(
         Math.max(1e-3, perRow * (closed ? 0.2 : reach + (path.reflexive() ? 1 : 0))),
         micros,
@@ -292,23 +303,23 @@ final class CostModel {
         nested);
   }
 
-  private Partial alone(Block block, Flow flow) {
-    return optimizer.apply(block, flow.unit());
+  private PartialPlan alone(Block block, RowEstimate estimate) {
+    return optimizer.apply(block, estimate.unit());
   }
 
-  private static Flow from(int slot, double rows, Flow flow) {
-    return flow.unit().after(Variables.bound(Slots.NONE.with(slot)), rows);
+  private static RowEstimate from(int slot, double rows, RowEstimate estimate) {
+    return estimate.unit().after(Variables.bound(Slots.NONE.with(slot)), rows);
   }
 
   /** The fan-out of joining a table, on the guess that shared variables are its key. */
-  private static double joined(Item item, Flow flow, double tableRows) {
-    Slots shared = item.variables().possible().and(flow.possible());
+  private static double joined(Item item, RowEstimate estimate, double tableRows) {
+    Slots shared = item.variables().possible().and(estimate.possible());
     return shared.isEmpty()
         ? tableRows
-        : Math.min(1, tableRows / Math.max(1, flow.distinct(shared)));
+        : Math.min(1, tableRows / Math.max(1, estimate.distinct(shared)));
   }
 
-  private static double modified(Operation.Subquery subquery, Flow body) {
+  private static double modified(Operation.Subquery subquery, RowEstimate body) {
     double rows = body.rows();
     for (Algebra modifier : subquery.modifiers().reversed()) {
       rows =
@@ -324,36 +335,37 @@ final class CostModel {
     return rows;
   }
 
-  private static Flow withOrigins(Item item, Effect effect, Flow before, Flow after, Step step) {
-    Flow flow = after;
+  private static RowEstimate withOrigins(
+      Item item, Effect effect, RowEstimate before, RowEstimate after, Step step) {
+    RowEstimate estimate = after;
     for (int slot : item.variables().possible().minus(before.possible()).toArray()) {
-      Flow.Origin inner =
-          effect.nested.isEmpty() ? null : effect.nested.getFirst().flow().knownOrigin(slot);
-      flow =
-          flow.withOrigin(
+      RowEstimate.Origin inner =
+          effect.nested.isEmpty() ? null : effect.nested.getFirst().estimate().knownOrigin(slot);
+      estimate =
+          estimate.withOrigin(
               slot,
-              new Flow.Origin(
+              new RowEstimate.Origin(
                   after.rows(),
                   inner == null ? 1 : inner.domain(),
                   inner == null ? step.signature() : inner.signature()));
     }
-    return flow;
+    return estimate;
   }
 
-  private static double entryRows(Partial plan) {
-    Partial first = plan;
+  private static double entryRows(PartialPlan plan) {
+    PartialPlan first = plan;
     while (first.previous() != null) {
       first = first.previous();
     }
-    return Math.max(first.flow().rows(), Double.MIN_NORMAL);
+    return Math.max(first.estimate().rows(), Double.MIN_NORMAL);
   }
 
-  private static double fanOut(Partial plan) {
-    return plan.flow().rows() / entryRows(plan);
+  private static double fanOut(PartialPlan plan) {
+    return plan.estimate().rows() / entryRows(plan);
   }
 
   /** A nested block is planned for roughly the rows that it gets, so its cost is scaled to them. */
-  private static double cost(Partial plan, double rows) {
+  private static double cost(PartialPlan plan, double rows) {
     return plan.micros() * Math.clamp(rows / entryRows(plan), 0.5, 2);
   }
 }

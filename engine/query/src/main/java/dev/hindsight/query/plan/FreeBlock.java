@@ -3,9 +3,9 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.operators.Operator;
+import dev.hindsight.operators.PatternLocations;
 import dev.hindsight.operators.Plan;
-import dev.hindsight.operators.Reconnaissance;
-import dev.hindsight.operators.Terrain;
+import dev.hindsight.operators.RemoteOrderSearch;
 import dev.hindsight.operators.fragment.Fragment;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -18,12 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Its members are its items, numbered as one plan orders them.
  */
 public final class FreeBlock {
-  private final Outline outline;
+  private final QueryBlocks outline;
   private final Block block;
   private final Choices choices;
   private final List<Choices.Move> moves;
 
-  private FreeBlock(Outline outline, Block block, Choices choices) {
+  private FreeBlock(QueryBlocks outline, Block block, Choices choices) {
     this.outline = outline;
     this.block = block;
     this.choices = choices;
@@ -31,7 +31,7 @@ public final class FreeBlock {
   }
 
   /** The block that holds an item; null if that is not free, or offers no choice. */
-  public static @Nullable FreeBlock around(Outline outline, Choices choices, int item) {
+  public static @Nullable FreeBlock around(QueryBlocks outline, Choices choices, int item) {
     Block block = holding(outline.root(), item);
     if (block == null) {
       return null;
@@ -100,7 +100,7 @@ public final class FreeBlock {
   }
 
   /** The plan with this block in another order. */
-  public Choices reordered(Catalog catalog, Reconnaissance.Order order) {
+  public Choices reordered(Catalog catalog, RemoteOrderSearch.Order order) {
     Map<Integer, Double> seen = new HashMap<>();
     for (int at = 0; at < moves.size(); at++) {
       seen.put(item(order.members()[at]).id(), order.fanOuts()[at]);
@@ -117,9 +117,9 @@ public final class FreeBlock {
   }
 
   /** Where its patterns lie. */
-  public Terrain terrain(Sources sources, Leaves leaves) {
+  public PatternLocations terrain(Sources sources, Leaves leaves) {
     int keySlot = outline.slots();
-    return new Terrain() {
+    return new PatternLocations() {
       @Override
       public boolean isFar(int member) {
         return !sources.isLocal(item(member).id());

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 final class GraphColumn {
   private final ShapeNumbers numbering;
   private final Variables.Analysis analysis;
-  private final Chance chance;
+  private final Volatility volatility;
   private final Operand.Variable column;
   private final Set<Algebra> leaves;
   private final Slots substituted;
@@ -39,13 +39,13 @@ final class GraphColumn {
   GraphColumn(
       ShapeNumbers numbering,
       Variables.Analysis analysis,
-      Chance chance,
+      Volatility volatility,
       Set<Algebra> leaves,
       Operand.Variable column,
       Slots substituted) {
     this.numbering = numbering;
     this.analysis = analysis;
-    this.chance = chance;
+    this.volatility = volatility;
     this.leaves = leaves;
     this.column = column;
     this.substituted = substituted;
@@ -67,7 +67,7 @@ final class GraphColumn {
     // The body must not see the graph's name, so that joins it afterwards.
     Operand.Variable hidden = numbering.variable();
     return new Algebra.Extend(
-        new GraphColumn(numbering, analysis, chance, leaves, hidden, substituted).placed(input),
+        new GraphColumn(numbering, analysis, volatility, leaves, hidden, substituted).placed(input),
         column.slot(),
         hidden);
   }
@@ -169,7 +169,7 @@ final class GraphColumn {
   private Algebra inEachGraph(Algebra body, Algebra part) {
     Algebra loop = leaf(body);
     // On its own, the part would not see what an EXISTS substitutes, or might come out otherwise.
-    return enclosingExists > 0 || !substituted.isEmpty() || !chance.isRepeatable(part)
+    return enclosingExists > 0 || !substituted.isEmpty() || !volatility.isRepeatable(part)
         ? loop
         : new Algebra.Join(
             List.of(new Algebra.Group(placed(part), List.of(column.slot()), List.of()), loop));
@@ -217,7 +217,7 @@ final class GraphColumn {
   private boolean ignoresGraph(Algebra algebra) {
     return switch (algebra) {
       case Algebra.Triple _, Algebra.Closure _ -> false;
-      case Algebra.Graph _ -> !chance.draws(algebra);
+      case Algebra.Graph _ -> !volatility.draws(algebra);
       default ->
           algebra.operands().stream().allMatch(this::ignoresGraph)
               && algebra.expressions().stream()

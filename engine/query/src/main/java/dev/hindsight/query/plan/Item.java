@@ -7,8 +7,8 @@ package dev.hindsight.query.plan;
  * @param needs variables that must be certainly bound first
  * @param after positions in its block of items that must run first
  * @param repeatable whether it gives the same rows whenever and wherever it runs
- * @param draws whether it {@linkplain Chance draws} for each row that it is given, and so keeps its
- *     place among all the other items
+ * @param draws whether it {@linkplain Volatility draws} for each row that it is given, and so keeps
+ *     its place among all the other items
  */
 record Item(
     int id,

@@ -20,13 +20,13 @@ import java.util.stream.IntStream;
  * Flattens algebra into {@link Block}s, so that the optimizer can reorder as much as SPARQL allows.
  * If something outside an operand could bind one of its {@linkplain BlockDraft fragile} variables
  * earlier, the operand becomes a block of its own that hides them. An operand that {@linkplain
- * Chance draws} becomes a subquery, unless nothing is joined before it.
+ * Volatility draws} becomes a subquery, unless nothing is joined before it.
  */
 final class Normalizer {
   private static final Algebra NOTHING = new Algebra.Join(List.of());
 
   private final Variables.Analysis analysis = new Variables.Analysis();
-  private final Chance chance = new Chance(analysis);
+  private final Volatility volatility = new Volatility(analysis);
   private final Set<Algebra> graphLeaves = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Shape shape;
   private final ShapeNumbers numbering;
@@ -39,7 +39,7 @@ final class Normalizer {
     existsCases = new ExistsCases(numbering, analysis, this::block);
   }
 
-  static Outline outline(Shape shape) {
+  static QueryBlocks outline(Shape shape) {
     Normalizer normalizer = new Normalizer(shape);
     return normalizer.numbering.outline(normalizer.block(shape.root(), Context.TOP));
   }
@@ -155,7 +155,7 @@ final class Normalizer {
 
   private void tail(
       BlockDraft draft, Algebra algebra, Algebra operand, Slots outside, Context context) {
-    boolean draws = chance.drawsForEachRow(algebra);
+    boolean draws = volatility.drawsForEachRow(algebra);
     if (draws && !context.alone()) {
       // Each of its solutions draws one value, however many rows it joins.
       draft.add(subquery(algebra, algebra, List.of(), context), analysis.of(algebra));
@@ -256,7 +256,7 @@ final class Normalizer {
 
   private Expression withMarks(
       BlockDraft draft, Expression expression, Variables left, Context context) {
-    return new Marks(
+    return new ExistsMarks(
             numbering,
             (mark, exists) ->
                 draft.addTail(
@@ -269,7 +269,8 @@ final class Normalizer {
   }
 
   private Algebra inColumn(Operand.Variable graph, Algebra input, Context context) {
-    return new GraphColumn(numbering, analysis, chance, graphLeaves, graph, context.substituted())
+    return new GraphColumn(
+            numbering, analysis, volatility, graphLeaves, graph, context.substituted())
         .rewrite(input);
   }
 
@@ -305,7 +306,7 @@ final class Normalizer {
   private Operation perGraph(int slot, Algebra input, Variables variables, Context context) {
     int parameter = numbering.parameter();
     Operand graph = new Operand.Parameter(parameter);
-    if (chance.isRepeatable(input)) {
+    if (volatility.isRepeatable(input)) {
       return new Operation.PerGraph(
           slot, parameter, block(input, context.following().inGraph(graph)));
     }
@@ -331,8 +332,9 @@ final class Normalizer {
   private Operation subquery(Algebra top, Context context) {
     List<Algebra> modifiers = new ArrayList<>();
     Algebra[] rest = {top};
-    Marks marks =
-        new Marks(numbering, (slot, exists) -> rest[0] = new Algebra.Extend(rest[0], slot, exists));
+    ExistsMarks marks =
+        new ExistsMarks(
+            numbering, (slot, exists) -> rest[0] = new Algebra.Extend(rest[0], slot, exists));
     // Sorts and groups may evaluate an expression many times, so they are given its drawn value.
     UnaryOperator<Expression> lowered =
         value -> {
@@ -393,7 +395,7 @@ final class Normalizer {
     // Which rows a LIMIT keeps depends on all the others.
     boolean seedable =
         given.isEmpty() && modifiers.stream().noneMatch(Algebra.Window.class::isInstance);
-    Slots seeds = chance.boundAtEachDraw(whole, analysis.of(whole).certain());
+    Slots seeds = volatility.boundAtEachDraw(whole, analysis.of(whole).certain());
     return new Operation.Subquery(rows, modifiers, given, seedable ? seeds : Slots.NONE);
   }
 
@@ -437,7 +439,7 @@ final class Normalizer {
           isConjunctive(input, graph)
               && !analysis.mentioned(conditions).has(graph)
               && conditions.stream().noneMatch(Expression::hasExists)
-              && !chance.drawsForEachRow(algebra);
+              && !volatility.drawsForEachRow(algebra);
       default -> false;
     };
   }

@@ -50,10 +50,10 @@ public final class Optimizer {
 
   /** Narrows the legal next moves to those worth costing. */
   private interface Policy {
-    List<Option> consider(Partial plan, List<Option> legal);
+    List<Option> consider(PartialPlan plan, List<Option> legal);
   }
 
-  private final Map<Situation, Partial> planned = new HashMap<>();
+  private final Map<Situation, PartialPlan> planned = new HashMap<>();
   private final CostModel model;
   private final Policy policy;
 
@@ -64,7 +64,7 @@ public final class Optimizer {
   private int choices;
 
   private Optimizer(
-      Outline outline,
+      QueryBlocks outline,
       Catalog catalog,
       long stores,
       long shapeClass,
@@ -94,7 +94,7 @@ public final class Optimizer {
 
   /** The cheapest plan found. With {@link Estimates#CATALOG}, the baseline. */
   public static Choices choose(
-      Outline outline, Catalog catalog, long shapeClass, Estimates estimates) {
+      QueryBlocks outline, Catalog catalog, long shapeClass, Estimates estimates) {
     return search(
         outline,
         catalog,
@@ -106,7 +106,7 @@ public final class Optimizer {
   /**
    * As {@link #choose} for a single run on a copy, whose search must not cost more than it saves.
    */
-  public static Choices chooseForOneRun(Outline outline, Catalog catalog, long shapeClass) {
+  public static Choices chooseForOneRun(QueryBlocks outline, Catalog catalog, long shapeClass) {
     Optimizer optimizer =
         new Optimizer(
             outline, catalog, -1L, shapeClass, Estimates.CATALOG, Optimizer::sensibleOnCopy);
@@ -115,7 +115,8 @@ public final class Optimizer {
   }
 
   /** The baseline on the stores if those in a mask were all. No other store's counts shape it. */
-  public static Choices within(long stores, Outline outline, Term[] parameters, Catalog catalog) {
+  public static Choices within(
+      long stores, QueryBlocks outline, Term[] parameters, Catalog catalog) {
     long shapeClass = ShapeClass.within(stores, outline, parameters, catalog);
     return new Optimizer(
             outline, catalog, stores, shapeClass, Estimates.CATALOG, Optimizer::sensible)
@@ -124,7 +125,7 @@ public final class Optimizer {
 
   /** The same orders and methods, with new predictions. It throws if they are not legal here. */
   public static Choices cost(
-      Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Choices fixed) {
+      QueryBlocks outline, Catalog catalog, long shapeClass, Estimates estimates, Choices fixed) {
     return search(
         outline,
         catalog,
@@ -149,7 +150,7 @@ public final class Optimizer {
 
   /** A plan that promises under half the work of a given one, if there is one. */
   public static Optional<Choices> better(
-      Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Choices given) {
+      QueryBlocks outline, Catalog catalog, long shapeClass, Estimates estimates, Choices given) {
     double micros = cost(outline, catalog, shapeClass, estimates, given).costMicros();
     return Optional.of(choose(outline, catalog, shapeClass, estimates))
         .filter(best -> 2 * best.costMicros() < micros);
@@ -157,7 +158,7 @@ public final class Optimizer {
 
   /** The cheapest plan in which one block has a given order. */
   static Choices reordered(
-      Outline outline, Catalog catalog, Estimates estimates, Block block, int[] positions) {
+      QueryBlocks outline, Catalog catalog, Estimates estimates, Block block, int[] positions) {
     return search(
         outline,
         catalog,
@@ -173,7 +174,7 @@ public final class Optimizer {
   }
 
   /** Any legal plan, apt to change its order as it runs, for showing that no answer changes. */
-  public static Choices random(Outline outline, Catalog catalog, RandomGenerator random) {
+  public static Choices random(QueryBlocks outline, Catalog catalog, RandomGenerator random) {
     Choices any =
         search(
             outline,
@@ -185,12 +186,12 @@ public final class Optimizer {
   }
 
   private static Choices search(
-      Outline outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
+      QueryBlocks outline, Catalog catalog, long shapeClass, Estimates estimates, Policy policy) {
     return new Optimizer(outline, catalog, -1L, shapeClass, estimates, policy).best(outline);
   }
 
-  private Choices best(Outline outline) {
-    Partial best = plan(outline.root(), Flow.unit(outline.slots()));
+  private Choices best(QueryBlocks outline) {
+    PartialPlan best = plan(outline.root(), RowEstimate.unit(outline.slots()));
     List<List<Choices.Move>> blocks =
         new ArrayList<>(Collections.nCopies(outline.blocks(), List.of()));
     best.collect(blocks);
@@ -238,8 +239,8 @@ public final class Optimizer {
     };
   }
 
-  private Partial plan(Block block, Flow outer) {
-    Flow entry = outer.without(block.hidden());
+  private PartialPlan plan(Block block, RowEstimate outer) {
+    RowEstimate entry = outer.without(block.hidden());
     Slots mentioned = block.mentioned();
     var situation =
         new Situation(
@@ -247,7 +248,7 @@ public final class Optimizer {
             entry.certain().and(mentioned),
             entry.possible().and(mentioned),
             Math.getExponent(entry.rows()) / 2);
-    Partial best = planned.get(situation);
+    PartialPlan best = planned.get(situation);
     if (best == null) {
       best = search(block, entry, situation.possible.fingerprint());
       planned.put(situation, best);
@@ -256,32 +257,33 @@ public final class Optimizer {
   }
 
   /** A greedy order comes first. Its cost bounds the search. */
-  private Partial search(Block block, Flow entry, long entryKey) {
+  private PartialPlan search(Block block, RowEstimate entry, long entryKey) {
     int size = block.items().size();
     int width = MOVES_PER_BLOCK / Math.max(1, size * size);
     int before = choices;
-    Partial greedy = requireNonNull(search(block, entry, entryKey, 1, Double.POSITIVE_INFINITY));
+    PartialPlan greedy =
+        requireNonNull(search(block, entry, entryKey, 1, Double.POSITIVE_INFINITY));
     if (choices == before || width <= 1 || greedy.micros() < goodEnoughMicros) {
       return greedy;
     }
-    Partial best = search(block, entry, entryKey, width, greedy.micros());
+    PartialPlan best = search(block, entry, entryKey, width, greedy.micros());
     return best != null && best.micros() <= greedy.micros() ? best : greedy;
   }
 
   /** Keeps so many plans of each size. Null if all of those pass the bound. */
-  private @Nullable Partial search(
-      Block block, Flow entry, long entryKey, int width, double bound) {
-    List<Partial> level = List.of(Partial.start(block, entry));
+  private @Nullable PartialPlan search(
+      Block block, RowEstimate entry, long entryKey, int width, double bound) {
+    List<PartialPlan> level = List.of(PartialPlan.start(block, entry));
     for (int placed = 0; placed < block.items().size(); placed++) {
       if (DEADLINE.isBound()) {
         DEADLINE.get().check();
       }
-      Map<Slots, Partial> bySet = new LinkedHashMap<>();
-      for (Partial plan : level) {
+      Map<Slots, PartialPlan> bySet = new LinkedHashMap<>();
+      for (PartialPlan plan : level) {
         List<Option> options = policy.consider(plan, legal(plan));
         choices += options.size() > 1 ? 1 : 0;
         for (Option option : options) {
-          Partial longer = model.append(plan, option.position, option.method, entryKey);
+          PartialPlan longer = model.append(plan, option.position, option.method, entryKey);
           if (!(longer.settledMicros() > bound)) {
             bySet.merge(
                 longer.placed(),
@@ -297,20 +299,20 @@ public final class Optimizer {
     return level.isEmpty() ? null : level.getFirst();
   }
 
-  private static double promise(Partial plan) {
+  private static double promise(PartialPlan plan) {
     return plan.micros()
         + (plan.placed().size() == plan.block().items().size()
             ? 0
-            : plan.flow().rows() * PENDING_ROW_MICROS);
+            : plan.estimate().rows() * PENDING_ROW_MICROS);
   }
 
-  private static List<Option> legal(Partial plan) {
+  private static List<Option> legal(PartialPlan plan) {
     List<Option> options = new ArrayList<>();
-    Flow flow = plan.flow();
+    RowEstimate estimate = plan.estimate();
     for (int position = 0; position < plan.block().items().size(); position++) {
       Item item = plan.block().items().get(position);
-      if (!plan.placed().has(position) && item.canRun(plan.placed(), flow.certain())) {
-        for (Choices.Method method : methods(item, flow.certain(), flow.possible())) {
+      if (!plan.placed().has(position) && item.canRun(plan.placed(), estimate.certain())) {
+        for (Choices.Method method : methods(item, estimate.certain(), estimate.possible())) {
           options.add(new Option(position, method));
         }
       }
@@ -319,7 +321,7 @@ public final class Optimizer {
   }
 
   /** Nothing is sent anywhere, so a pattern always takes all that is bound. */
-  private static List<Option> sensibleOnCopy(Partial plan, List<Option> legal) {
+  private static List<Option> sensibleOnCopy(PartialPlan plan, List<Option> legal) {
     legal.removeIf(
         option ->
             option.method != Choices.Method.BIND
@@ -331,7 +333,7 @@ public final class Optimizer {
    * A filter that can run does, the strictest first. A scan that joins nothing bound waits while
    * anything else can run.
    */
-  private static List<Option> sensible(Partial plan, List<Option> legal) {
+  private static List<Option> sensible(PartialPlan plan, List<Option> legal) {
     List<Option> anchored = new ArrayList<>(legal.size());
     Option eager = null;
     double least = Double.POSITIVE_INFINITY;
@@ -347,7 +349,7 @@ public final class Optimizer {
       }
       boolean scans =
           item.operation() instanceof Pattern(Operand.Variable _, _, Operand.Variable _, _)
-              && !item.variables().mentioned().meets(plan.flow().possible());
+              && !item.variables().mentioned().meets(plan.estimate().possible());
       if (!scans || plan.placed().isEmpty()) {
         anchored.add(option);
       }
@@ -359,14 +361,14 @@ public final class Optimizer {
   }
 
   /** Items that join what is bound come first, and those that start from everywhere last. */
-  private static List<Option> likeliest(Partial plan, List<Option> options, int most) {
+  private static List<Option> likeliest(PartialPlan plan, List<Option> options, int most) {
     List<Option> joining = new ArrayList<>();
     List<Option> others = new ArrayList<>();
     List<Option> scans = new ArrayList<>();
     for (int at = 0; at < options.size() && joining.size() < most; at++) {
       Option option = options.get(at);
       Item item = plan.block().items().get(option.position);
-      if (item.variables().mentioned().meets(plan.flow().possible())) {
+      if (item.variables().mentioned().meets(plan.estimate().possible())) {
         joining.add(option);
       } else {
         (hasOpenEnds(item) ? scans : others).add(option);

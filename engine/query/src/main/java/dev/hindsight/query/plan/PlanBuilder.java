@@ -82,7 +82,7 @@ public final class PlanBuilder {
   private long expectedBytes;
 
   private PlanBuilder(
-      Outline outline,
+      QueryBlocks outline,
       Choices choices,
       Sources sources,
       Mode mode,
@@ -99,7 +99,7 @@ public final class PlanBuilder {
   }
 
   public static Built build(
-      Outline outline,
+      QueryBlocks outline,
       Choices choices,
       Sources sources,
       Mode mode,

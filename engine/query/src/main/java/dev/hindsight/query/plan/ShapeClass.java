@@ -37,18 +37,18 @@ public final class ShapeClass {
 
   private ShapeClass() {}
 
-  public static long of(Outline outline, Term[] parameters, Catalog catalog) {
-    Scales scales = outline.scales;
+  public static long of(QueryBlocks blocks, Term[] parameters, Catalog catalog) {
+    Scales scales = blocks.scales;
     if (scales == null || scales.epoch < catalog.statisticsEpoch()) {
-      scales = Scales.of(outline.classPlaces(), catalog, -1L);
-      outline.scales = scales;
+      scales = Scales.of(blocks.classPlaces(), catalog, -1L);
+      blocks.scales = scales;
     }
     return of(scales, parameters);
   }
 
   /** The class by the counts of some stores alone. */
-  static long within(long stores, Outline outline, Term[] parameters, Catalog catalog) {
-    return of(Scales.of(outline.classPlaces(), catalog, stores), parameters);
+  static long within(long stores, QueryBlocks blocks, Term[] parameters, Catalog catalog) {
+    return of(Scales.of(blocks.classPlaces(), catalog, stores), parameters);
   }
 
   private static long of(Scales scales, Term[] parameters) {
@@ -73,10 +73,10 @@ public final class ShapeClass {
   }
 
   /** What {@link #describe} stands for, in words. Parameters show as $n. */
-  public static String meaning(Outline outline, long shapeClass) {
+  public static String meaning(QueryBlocks blocks, long shapeClass) {
     StringJoiner text = new StringJoiner("; ").setEmptyValue("no constant has many triples");
-    for (Place place : outline.classPlaces()) {
-      int weight = weight(outline, shapeClass, place.item, place.subject);
+    for (Place place : blocks.classPlaces()) {
+      int weight = weight(blocks, shapeClass, place.item, place.subject);
       long least = 1L << (3 * weight);
       if (weight > 0) {
         text.add(
@@ -100,8 +100,8 @@ public final class ShapeClass {
     return Math.min(MAX_WEIGHT, (Long.SIZE - 1 - Long.numberOfLeadingZeros(degree | 1)) / 3);
   }
 
-  static int weight(Outline outline, long shapeClass, int item, boolean subject) {
-    List<Place> places = outline.classPlaces();
+  static int weight(QueryBlocks blocks, long shapeClass, int item, boolean subject) {
+    List<Place> places = blocks.classPlaces();
     for (int i = 0; i < places.size(); i++) {
       if (places.get(i).item == item && places.get(i).subject == subject) {
         return (int) (shapeClass >>> (BITS * i)) & MAX_WEIGHT;

@@ -34,7 +34,7 @@ final class ShapeNumbers {
   /** Adds an item at a position in its block. */
   Item item(int position, IntFunction<Item> numbered) {
     if (shape.isWide()) {
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
     SizeLimit.JOINED.check(position + 1);
     SizeLimit.STEPS.check(items.size() + 1);
@@ -50,7 +50,7 @@ final class ShapeNumbers {
     return new Block(blocks++, List.copyOf(own), hidden);
   }
 
-  Outline outline(Block root) {
-    return new Outline(shape, root, List.copyOf(items), blocks, slots);
+  QueryBlocks outline(Block root) {
+    return new QueryBlocks(shape, root, List.copyOf(items), blocks, slots);
   }
 }

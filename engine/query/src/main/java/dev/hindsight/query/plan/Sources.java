@@ -39,13 +39,17 @@ public final class Sources {
    *
    * @param acrossPatterns whether one pattern's summary may rule out another's sources
    */
-  public Sources(Outline outline, Catalog catalog, long allowed, boolean acrossPatterns) {
+  public Sources(QueryBlocks outline, Catalog catalog, long allowed, boolean acrossPatterns) {
     this(outline, catalog, allowed, acrossPatterns, Coverage.NONE);
   }
 
   /** The same beside a serving copy. */
   public Sources(
-      Outline outline, Catalog catalog, long allowed, boolean acrossPatterns, Coverage coverage) {
+      QueryBlocks outline,
+      Catalog catalog,
+      long allowed,
+      boolean acrossPatterns,
+      Coverage coverage) {
     this.coverage = coverage;
     root = outline.root();
     this.catalog = catalog;

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 public final class TextSearches {
   private TextSearches() {}
 
-  public static List<Map<String, Object>> explain(Query query, Outline outline, Sources sources) {
+  public static List<Map<String, Object>> explain(
+      Query query, QueryBlocks outline, Sources sources) {
     List<Map<String, Object>> report = new ArrayList<>();
     for (Item item : searching(outline.root()).toList()) {
       Term predicate = requireNonNull(((Pattern) item.operation()).fixedPredicate());

@@ -26,8 +26,8 @@ record ValueJoins(PlanBuilder builder, Block block, int blindRows) {
   private static final int FILTERS_SEARCHED = 8;
 
   /** Whether a pattern that ran next would be the whole right side of such a join. */
-  static boolean follows(Partial plan, Item pattern) {
-    Slots before = plan.flow().possible();
+  static boolean follows(PartialPlan plan, Item pattern) {
+    Slots before = plan.estimate().possible();
     Slots own = pattern.variables().mentioned();
     if (plan.block().isHuge() || before.isEmpty() || own.meets(before)) {
       return false;

@@ -69,7 +69,7 @@ public final class KeyFilterService {
       Catalog catalog, int shard, Term predicate, KeyFilters.Kind kind, int words) {
     return new Encoder()
         .number(shard)
-        .number(catalog.history().name())
+        .number(catalog.timeline().name())
         .number(catalog.version())
         .number(catalog.lastCommit(shard))
         .term(predicate)

@@ -85,7 +85,7 @@ public final class KeyFilters implements MemoryAccount.Cache {
 
   private final Network network;
   private final Map<Term, Places> byPredicate = new ConcurrentHashMap<>();
-  private final Covers covers = new Covers();
+  private final RedundancyProofs redundancyProofs = new RedundancyProofs();
   private volatile @Nullable Catalog heard;
   private final AtomicLong bytes = new AtomicLong();
 
@@ -102,7 +102,7 @@ public final class KeyFilters implements MemoryAccount.Cache {
       return;
     }
     heard = after;
-    covers.changed(change, after);
+    redundancyProofs.changed(change, after);
     if (change instanceof CommitRecord record) {
       for (CommitRecord.Effect effect : record.effects()) {
         for (Term predicate : effect.among(byPredicate.keySet())) {
@@ -118,13 +118,13 @@ public final class KeyFilters implements MemoryAccount.Cache {
   /** Must be told when changes were missed. */
   public synchronized void jumped(Catalog to) {
     heard = to;
-    covers.jumped(to);
+    redundancyProofs.jumped(to);
     byPredicate.clear();
     bytes.set(0);
   }
 
   public long bytesHeld() {
-    return bytes.get() + covers.bytesHeld();
+    return bytes.get() + redundancyProofs.bytesHeld();
   }
 
   /** Fetching them all again is worth it only for much memory, so a little counts as none. */
@@ -141,8 +141,8 @@ public final class KeyFilters implements MemoryAccount.Cache {
   }
 
   /** The other proofs that history calls for, which hear of commits through this. */
-  public Covers covers() {
-    return covers;
+  public RedundancyProofs redundancyProofs() {
+    return redundancyProofs;
   }
 
   Probe probe(Term predicate, long version) {

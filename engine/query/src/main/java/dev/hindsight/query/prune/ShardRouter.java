@@ -85,7 +85,7 @@ public final class ShardRouter {
       long among,
       Dataset dataset,
       KeyFilters filters,
-      Covers.Probe covers) {
+      RedundancyProofs.Probe covers) {
     Catalog catalog = query.catalog();
     Layout layout = catalog.layout();
     long candidates = stores & among & query.stores();

@@ -8,8 +8,8 @@ import dev.hindsight.core.Term;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.NamespaceProof;
 import dev.hindsight.query.plan.NamespaceProof.End;
-import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Pattern;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Sources;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class SourceProofs {
   private SourceProofs() {}
 
-  public static List<Map<String, Object>> of(Query query, Outline outline) {
-    Sources sources = new Sources(outline, query.catalog(), query.stores(), true);
+  public static List<Map<String, Object>> of(Query query, QueryBlocks blocks) {
+    Sources sources = new Sources(blocks, query.catalog(), query.stores(), true);
     List<Map<String, Object>> patterns = new ArrayList<>();
-    for (int item = 0; item < outline.items(); item++) {
-      Pattern pattern = outline.pattern(item);
+    for (int item = 0; item < blocks.items(); item++) {
+      Pattern pattern = blocks.pattern(item);
       if (pattern == null) {
         continue;
       }
@@ -47,7 +47,7 @@ public final class SourceProofs {
                   "item",
                   item,
                   "pattern",
-                  outline.describe(item),
+                  blocks.describe(item),
                   "kept",
                   kept,
                   "skipped",

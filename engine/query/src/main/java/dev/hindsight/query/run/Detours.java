@@ -1,7 +1,7 @@
 package dev.hindsight.query.run;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.operators.Reconnaissance;
+import dev.hindsight.operators.RemoteOrderSearch;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
@@ -132,7 +132,7 @@ public final class Detours {
       double perKey = EMPHASIS * (double) entries / keys;
       UnaryOperator<Estimates> withHub = beliefs -> beliefs.withHub(lookup, perKey);
       Optional<Choices> other = reoptimizer.better(plan.choices(), query.catalog(), withHub);
-      detour = new Detour(other.map(it -> new PreparedPlan(plan.outline(), it)).orElse(null));
+      detour = new Detour(other.map(it -> new PreparedPlan(plan.blocks(), it)).orElse(null));
       known.put(hub, detour);
     }
     return detour;
@@ -151,7 +151,7 @@ public final class Detours {
   }
 
   /** The plan with a block in the order that scouts have found. */
-  PreparedPlan scouted(FreeBlock block, Reconnaissance.Order order, Catalog catalog) {
+  PreparedPlan scouted(FreeBlock block, RemoteOrderSearch.Order order, Catalog catalog) {
     if (scouted.size() >= MAX_SCOUTED_PLANS) {
       scouted.clear();
     }
@@ -159,7 +159,7 @@ public final class Detours {
         new Way(
             Arrays.stream(order.members()).mapToObj(block::itemOf).toList(),
             Math.getExponent(order.cost()) / 3),
-        _ -> new PreparedPlan(plan.outline(), block.reordered(catalog, order)));
+        _ -> new PreparedPlan(plan.blocks(), block.reordered(catalog, order)));
   }
 
   boolean hasScouted() {

@@ -12,7 +12,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.plan.Leaves;
 import dev.hindsight.query.plan.Pattern;
-import dev.hindsight.query.prune.Covers;
+import dev.hindsight.query.prune.RedundancyProofs;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.util.function.LongConsumer;
@@ -29,10 +29,10 @@ final class Difference {
 
   private final Federation federation;
   private final Query query;
-  private final Covers.Pair pair;
+  private final RedundancyProofs.Pair pair;
 
   /** The cause is the query that called for this. Nothing of it bears on the result. */
-  Difference(Federation federation, Query cause, Catalog catalog, Covers.Pair pair) {
+  Difference(Federation federation, Query cause, Catalog catalog, RedundancyProofs.Pair pair) {
     this.federation = federation;
     this.pair = pair;
     query =

@@ -21,7 +21,7 @@ record Federation(
     Network network,
     Endpoints endpoints,
     QueryEngine.Limits limits,
-    Replicas replicas,
+    ReplicaSelector selector,
     Supplier<CompletableFuture<Optional<Layout>>> layouts,
     KeyFilters filters,
     MemoryAccount memory,

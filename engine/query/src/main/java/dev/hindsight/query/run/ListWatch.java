@@ -5,7 +5,7 @@ import dev.hindsight.query.plan.Lookup;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a run does when replicas announce a long list, and wait. */
-sealed interface ListWatch permits Race, Allowance {
+sealed interface ListWatch permits Race, DetourBudget {
   /**
    * How many index entries each of some shards may read unannounced, when the run has read so many.
    */

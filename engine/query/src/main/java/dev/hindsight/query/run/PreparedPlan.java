@@ -10,8 +10,8 @@ import dev.hindsight.query.ForeignFeatures;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Sources;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -47,7 +47,7 @@ public final class PreparedPlan {
       Coverage coverage,
       Compiled compiled) {}
 
-  private final Outline outline;
+  private final QueryBlocks blocks;
   private final Choices choices;
   private final String id;
   private final int[] outputs;
@@ -56,23 +56,24 @@ public final class PreparedPlan {
   private volatile List<Variant> variants = List.of();
 
   /** A plan that keeps to its order across stores, whatever it meets. */
-  public PreparedPlan(Outline outline, Choices choices) {
-    this(outline, choices, null);
+  public PreparedPlan(QueryBlocks blocks, Choices choices) {
+    this(blocks, choices, null);
   }
 
   /** A plan that races other plans around the hubs that it meets in stores. */
-  public PreparedPlan(Outline outline, Choices choices, Detours.@Nullable Reoptimizer reoptimizer) {
-    this.outline = outline;
+  public PreparedPlan(
+      QueryBlocks blocks, Choices choices, Detours.@Nullable Reoptimizer reoptimizer) {
+    this.blocks = blocks;
     this.choices = choices;
-    foreignPredicates = ForeignFeatures.in(outline);
+    foreignPredicates = ForeignFeatures.in(blocks);
     id = HexFormat.of().toHexDigits(choices.id());
-    outputs = outline.shape().outputs().stream().mapToInt(Integer::intValue).toArray();
+    outputs = blocks.shape().outputs().stream().mapToInt(Integer::intValue).toArray();
     detours =
-        reoptimizer != null && outline.mayRunAnotherWay() ? new Detours(this, reoptimizer) : null;
+        reoptimizer != null && blocks.mayRunAnotherWay() ? new Detours(this, reoptimizer) : null;
   }
 
-  public Outline outline() {
-    return outline;
+  public QueryBlocks blocks() {
+    return blocks;
   }
 
   public Choices choices() {
@@ -111,7 +112,7 @@ public final class PreparedPlan {
   private Compiled refit(Catalog catalog, long stores, PlanBuilder.Mode mode, Coverage coverage) {
     // An update must hear of every key that it depends on, so there no pattern rules out another's.
     Sources sources =
-        new Sources(outline, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS, coverage);
+        new Sources(blocks, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS, coverage);
     List<Variant> others = new ArrayList<>();
     Compiled compiled = null;
     for (Variant variant : variants) {
@@ -137,12 +138,12 @@ public final class PreparedPlan {
   Compiled compile(Sources sources, PlanBuilder.Mode mode, PlanBuilder.Counting counting) {
     PlanBuilder.Built built =
         PlanBuilder.build(
-            outline, choices, sources, mode, counting, new GatewayLeaves(sources.catalog()));
+            blocks, choices, sources, mode, counting, new GatewayLeaves(sources.catalog()));
     return new Compiled(sources, built, Operators.compile(built.plan()));
   }
 
   /** All that the operators take from a summary is about the predicates of their patterns. */
   private boolean stillFits(Summary then, Summary now) {
-    return then == now || outline.everyPredicate(predicate -> now.agreesWith(then, predicate));
+    return then == now || blocks.everyPredicate(predicate -> now.agreesWith(then, predicate));
   }
 }

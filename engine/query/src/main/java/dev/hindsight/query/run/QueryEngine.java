@@ -13,8 +13,8 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.prune.KeyFilters;
 import dev.hindsight.query.prune.SourceProofs;
 import dev.hindsight.storage.ShardView;
@@ -101,7 +101,7 @@ public final class QueryEngine {
             network,
             endpoints,
             limits,
-            new Replicas(network),
+            new ReplicaSelector(network),
             layouts,
             new KeyFilters(network),
             MemoryAccount.PROCESS.share(limits.totalBytes()),
@@ -116,7 +116,7 @@ public final class QueryEngine {
   /** The work of all runs so far, by metric name. */
   public Map<String, Number> metrics() {
     Map<String, Number> all = new HashMap<>(totals.metrics());
-    all.put("hindsight_work_packets_total", federation.replicas().packets());
+    all.put("hindsight_work_packets_total", federation.selector().packets());
     all.put("hindsight_memory_held_bytes", MemoryAccount.PROCESS.heldBytes());
     return all;
   }
@@ -164,7 +164,7 @@ public final class QueryEngine {
               federation,
               query,
               view,
-              plan.outline().items(),
+              plan.blocks().items(),
               compiled.built().slots(),
               budget,
               sink,
@@ -206,8 +206,8 @@ public final class QueryEngine {
   }
 
   /** For each pattern, the stores that it goes to and the proof for each that it does not. */
-  public Map<String, Object> explainSources(Query query, Outline outline) {
-    ForeignFeatures.check(query, ForeignFeatures.in(outline));
-    return Map.of("patterns", SourceProofs.of(query, outline));
+  public Map<String, Object> explainSources(Query query, QueryBlocks blocks) {
+    ForeignFeatures.check(query, ForeignFeatures.in(blocks));
+    return Map.of("patterns", SourceProofs.of(query, blocks));
   }
 }

@@ -170,7 +170,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     checkLimits();
     sendRound();
     worked(0);
-    Fiber.breathe();
+    Fiber.maybeYield();
   }
 
   private void worked(long remoteNanos) {

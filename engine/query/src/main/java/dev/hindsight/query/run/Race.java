@@ -123,16 +123,16 @@ final class Race implements ListWatch {
   }
 
   /** Its scouts hold the run's ids, so it is kept with what the run drops when it forgets those. */
-  private @Nullable Expedition expeditionOf(QueryRun run) {
-    return (Expedition) run.existing(this);
+  private @Nullable RemoteSampling expeditionOf(QueryRun run) {
+    return (RemoteSampling) run.existing(this);
   }
 
   private @Nullable FreeBlock blockOf(LongList list, QueryRun run) {
-    Expedition expedition = expeditionOf(run);
+    RemoteSampling remoteSampling = expeditionOf(run);
     int item = list.lookup().item();
-    return expedition != null && expedition.block.member(item) >= 0
-        ? expedition.block
-        : FreeBlock.around(plan.outline(), plan.choices(), item);
+    return remoteSampling != null && remoteSampling.block.member(item) >= 0
+        ? remoteSampling.block
+        : FreeBlock.around(plan.blocks(), plan.choices(), item);
   }
 
   private @Nullable RunStats guess(Detours ways, LongList list, QueryRun run, long most) {
@@ -149,7 +149,7 @@ final class Race implements ListWatch {
     // Each row of its longest list will be looked up again.
     long longest = Math.min(most / 2, (long) (LONGEST_SHARE * list.entries()));
     RunStats tried =
-        detour(other, new Allowance(longest, Math.min(most, STEPS * longest), shortList()), run);
+        detour(other, new DetourBudget(longest, Math.min(most, STEPS * longest), shortList()), run);
     double spent = tried.work().micros();
     double hub = ENTRY_MICROS * list.entries();
     detour.account(tried.finished() ? hub - Math.max(sunk, spent) : -spent, hub);
@@ -160,32 +160,32 @@ final class Race implements ListWatch {
   }
 
   private @Nullable RunStats scout(Detours ways, FreeBlock block, LongList list, QueryRun run) {
-    Expedition earlier = expeditionOf(run);
+    RemoteSampling earlier = expeditionOf(run);
     if (earlier != null && earlier.block != block) {
       run.forget(this);
     }
-    Expedition expedition =
+    RemoteSampling remoteSampling =
         run.local(
-            this, () -> new Expedition(block, run, plan.choices().blindRows(), list.entries()));
-    expedition.met(list);
+            this, () -> new RemoteSampling(block, run, plan.choices().blindRows(), list.entries()));
+    remoteSampling.met(list);
     for (int tried = 0; tried < MAX_SCOUTED_ORDERS && run.work().micros() < MOST_MICROS; tried++) {
-      Expedition.Advice advice = expedition.around(list);
+      RemoteSampling.Advice advice = remoteSampling.around(list);
       if (advice == null) {
         break;
       }
       PreparedPlan other = ways.scouted(block, advice.order(), query.catalog());
       long longest = shortList() + (long) Math.min(SURPRISE * advice.order().cost(), MOST_MICROS);
-      Allowance allowance = new Allowance(longest, STEPS * longest, shortList());
-      RunStats stats = detour(other, allowance, run);
+      DetourBudget detourBudget = new DetourBudget(longest, STEPS * longest, shortList());
+      RunStats stats = detour(other, detourBudget, run);
       if (stats.finished()) {
         ways.scoutsWon(other, list, 2 * stats.work().entries() < advice.onward());
         return stats;
       }
-      LongList missed = allowance.lostAt();
+      LongList missed = detourBudget.lostAt();
       if (missed == null || block.member(missed.lookup().item()) < 0) {
         break;
       }
-      expedition.met(other.choices(), advice.order().members(), missed);
+      remoteSampling.met(other.choices(), advice.order().members(), missed);
     }
     return null;
   }
@@ -194,18 +194,18 @@ final class Race implements ListWatch {
     if (foreseen == 0) {
       ways.scoutsAgreed();
     }
-    Expedition expedition = expeditionOf(run);
+    RemoteSampling remoteSampling = expeditionOf(run);
     double ahead =
-        Math.max((double) list.entries(), expedition == null ? 0 : expedition.leastCost());
+        Math.max((double) list.entries(), remoteSampling == null ? 0 : remoteSampling.leastCost());
     foreseen = run.entriesRead() + (long) (SURPRISE * Math.min(ahead, MOST_MICROS));
   }
 
-  private RunStats detour(PreparedPlan other, Allowance allowance, QueryRun first) {
+  private RunStats detour(PreparedPlan other, DetourBudget detourBudget, QueryRun first) {
     double micros =
         Math.min(
             MOST_MICROS - first.work().micros(),
-            PLAIN_MICROS + STEPS * ENTRY_MICROS * allowance.longest);
-    RunStats stats = engine.run(query, other, new Budget(micros, _ -> 0), sink, allowance);
+            PLAIN_MICROS + STEPS * ENTRY_MICROS * detourBudget.longest);
+    RunStats stats = engine.run(query, other, new Budget(micros, _ -> 0), sink, detourBudget);
     first.absorb(stats);
     return stats;
   }

@@ -103,7 +103,7 @@ final class RemoteFragment {
           head,
           new FragmentRequests.Header(
               shard.id(),
-              catalog.history().name(),
+              catalog.timeline().name(),
               catalog.version(),
               catalog.lastCommit(shard.id()),
               firstPageRows(run),

@@ -12,7 +12,7 @@ import dev.hindsight.operators.fragment.Fragment;
 import dev.hindsight.operators.fragment.Page;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Leaves;
-import dev.hindsight.query.prune.Covers;
+import dev.hindsight.query.prune.RedundancyProofs;
 import dev.hindsight.query.prune.ShardRouter;
 import dev.hindsight.query.run.RemoteFragment.Sent;
 import java.util.ArrayList;
@@ -204,7 +204,7 @@ final class RemoteOperator implements Operator {
   /**
    * Sends the keys that are new, and returns each row's key number.
    *
-   * @param covered whether to leave out the stores that {@link Covers} allows
+   * @param covered whether to leave out the stores that {@link RedundancyProofs} allows
    * @param quiet the most entries that may be read unannounced
    */
   private int[] ask(
@@ -219,11 +219,11 @@ final class RemoteOperator implements Operator {
     if (memory.keys.size() > first) {
       memory.unreadKeys += memory.keys.size() - first;
       Dataset dataset = remote.dataset(run);
-      Covers.Probe covers =
+      RedundancyProofs.Probe covers =
           covered && isCoverable
-              ? run.federation().filters().covers().probe(run.query(), dispatch.route())
-              : Covers.Probe.NONE;
-      memory.mayLackStores |= covers != Covers.Probe.NONE;
+              ? run.federation().filters().redundancyProofs().probe(run.query(), dispatch.route())
+              : RedundancyProofs.Probe.NONE;
+      memory.mayLackStores |= covers != RedundancyProofs.Probe.NONE;
       List<ShardRouter.Target> targets =
           router.route(
               run,
@@ -321,7 +321,7 @@ final class RemoteOperator implements Operator {
       Query cause = run.query();
       federation
           .filters()
-          .covers()
+          .redundancyProofs()
           .repeated(
               cause,
               dispatch.route(),

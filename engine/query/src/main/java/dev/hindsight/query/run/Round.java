@@ -1,7 +1,7 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.query.run.Replicas.Holders;
-import dev.hindsight.query.run.Replicas.Node;
+import dev.hindsight.query.run.ReplicaSelector.Holders;
+import dev.hindsight.query.run.ReplicaSelector.Node;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -75,11 +75,11 @@ final class ShardCall {
   private final Shard shard;
   private final Fragment fragment;
   private final byte[] request;
-  private final Replicas.View view;
+  private final ReplicaSelector.View view;
   private final List<Attempt> attempts = new ArrayList<>(1);
 
   private final ArrivedPages arrived;
-  private Replicas.Holders replicas;
+  private ReplicaSelector.Holders replicas;
 
   /** The mask of the replicas that the shard has left since the query's snapshot. */
   private long gone;
@@ -118,7 +118,7 @@ final class ShardCall {
     this.fragment = fragment;
     this.request = request;
     arrived = new ArrivedPages(run.account());
-    view = run.federation().replicas().view();
+    view = run.federation().selector().view();
     replicas = view.replicas(run.query().catalog().layout(), shard);
     // A long query's requests give way at a replica, so their time says nothing of its capacity.
     if (!Fiber.isLong()) {
@@ -135,7 +135,7 @@ final class ShardCall {
     return Arrays.stream(replicas.nodes()).allMatch(this::isSilent) ? silent() : refusal;
   }
 
-  private boolean isSilent(Replicas.Node node) {
+  private boolean isSilent(ReplicaSelector.Node node) {
     return run.federation().network().isSilent(node.name);
   }
 
@@ -296,7 +296,7 @@ final class ShardCall {
     return awaited().allMatch(node -> node.silenceNanos(now) > OVERDUE_NANOS);
   }
 
-  private Stream<Replicas.Node> awaited() {
+  private Stream<ReplicaSelector.Node> awaited() {
     return attempts.stream().map(attempt -> replicas.nodes()[attempt.replica]);
   }
 
@@ -494,7 +494,7 @@ final class ShardCall {
   }
 
   private void send(int replica, boolean opens, byte[] message, long now) {
-    Replicas.Node node = replicas.nodes()[replica];
+    ReplicaSelector.Node node = replicas.nodes()[replica];
     sentNanos = now;
     view.sending(node, now);
     CompletableFuture<byte[]> reply = new CompletableFuture<>();

@@ -16,7 +16,7 @@ import dev.hindsight.query.Served;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
@@ -425,12 +425,11 @@ class ResultCacheTest {
   private static QueryRunner runner(TestFederation stores) {
     QueryEngine engine = stores.engineWithFilters();
     return (query, sink) -> {
-      Outline outline = Outline.of(query.shape());
+      QueryBlocks blocks = QueryBlocks.of(query.shape());
       stores.run(
           engine,
           query,
-          new PreparedPlan(
-              outline, Optimizer.choose(outline, query.catalog(), 0, Estimates.CATALOG)),
+          new PreparedPlan(blocks, Optimizer.choose(blocks, query.catalog(), 0, Estimates.CATALOG)),
           Double.POSITIVE_INFINITY,
           sink);
     };

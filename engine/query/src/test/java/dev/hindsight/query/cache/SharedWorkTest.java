@@ -7,9 +7,9 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
+import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.CpuAccount;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.Share;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -61,7 +61,7 @@ class SharedWorkTest {
           Fiber.start(
                   stores.loops().next(),
                   () -> {
-                    Fiber.join(new Share(limited));
+                    Fiber.join(new ClientShare(limited));
                     Fiber.charge(TimeUnit.SECONDS.toNanos(1));
                     return work.lead("key", query).query();
                   })

@@ -18,7 +18,7 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -165,10 +165,9 @@ class BusyReplicaTest implements Network {
   }
 
   private CompletableFuture<?> start(Query asked, long timeoutMillis) {
-    Outline outline = Outline.of(asked.shape());
+    QueryBlocks blocks = QueryBlocks.of(asked.shape());
     PreparedPlan plan =
-        new PreparedPlan(
-            outline, Optimizer.choose(outline, stores.catalog(), 0, Estimates.CATALOG));
+        new PreparedPlan(blocks, Optimizer.choose(blocks, stores.catalog(), 0, Estimates.CATALOG));
     Query limited =
         asked.asBaseline(Deadline.afterMillis(timeoutMillis)).heldBy(asked.congestion());
     return Fiber.start(

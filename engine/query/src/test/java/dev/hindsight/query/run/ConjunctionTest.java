@@ -12,7 +12,7 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -241,7 +241,7 @@ class ConjunctionTest {
   private static Outcome run(String where, int blindRows) {
     Query query =
         federation.query(Queries.parse("PREFIX : <urn:x:> SELECT * { " + where + " }", null));
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks outline = QueryBlocks.of(query.shape());
     Choices baseline = Optimizer.choose(outline, federation.catalog(), 0, Estimates.CATALOG);
     TestFederation.Rows rows = new TestFederation.Rows();
     RunStats stats =

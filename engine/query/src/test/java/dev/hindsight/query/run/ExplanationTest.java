@@ -7,7 +7,7 @@ import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.prune.SourceProofs;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.sparql.QueryText;
@@ -70,7 +70,8 @@ class ExplanationTest {
     Query query = federation.query(Queries.parse("SELECT * " + text, null));
 
     assertEquals(
-        List.of("s1"), SourceProofs.of(query, Outline.of(query.shape())).getFirst().get("kept"));
+        List.of("s1"),
+        SourceProofs.of(query, QueryBlocks.of(query.shape())).getFirst().get("kept"));
   }
 
   @Test

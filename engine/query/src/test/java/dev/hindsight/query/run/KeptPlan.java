@@ -9,7 +9,7 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.Queries;
 import java.util.List;
 import java.util.Set;
@@ -30,10 +30,10 @@ final class KeptPlan {
   RunStats check(String text, List<List<Term>> expected) {
     Query query = stores.query(Queries.parse(text, null));
     if (plan == null) {
-      Outline outline = Outline.of(query.shape());
+      QueryBlocks blocks = QueryBlocks.of(query.shape());
       plan =
           new PreparedPlan(
-              outline, Optimizer.choose(outline, stores.catalog(), 0, Estimates.CATALOG));
+              blocks, Optimizer.choose(blocks, stores.catalog(), 0, Estimates.CATALOG));
     }
     TestFederation.Rows rows = new TestFederation.Rows();
     RunStats stats = stores.run(engine, query, plan, Double.POSITIVE_INFINITY, rows);

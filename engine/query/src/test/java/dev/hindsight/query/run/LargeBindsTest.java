@@ -16,7 +16,7 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -177,9 +177,9 @@ class LargeBindsTest {
         };
     var limits = new QueryEngine.Limits(1024, 1024, MEMORY_BYTES, Long.MAX_VALUE, Long.MAX_VALUE);
     QueryEngine engine = new QueryEngine(federation, Endpoints.NONE, limits, scratch);
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
     PreparedPlan plan =
-        new PreparedPlan(outline, Optimizer.choose(outline, query.catalog(), 0, Estimates.CATALOG));
+        new PreparedPlan(blocks, Optimizer.choose(blocks, query.catalog(), 0, Estimates.CATALOG));
     assertDoesNotThrow(
         () -> federation.run(engine, query, plan, Double.POSITIVE_INFINITY, streaming));
     assertEquals(IntStream.range(0, SUBJECTS).boxed().toList(), numbers.stream().sorted().toList());

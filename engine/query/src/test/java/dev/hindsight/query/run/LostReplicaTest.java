@@ -20,7 +20,7 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -197,7 +197,7 @@ class LostReplicaTest implements Network {
           }
         };
     reviveAll();
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
     first.run(
         new QueryEngine(
             this,
@@ -205,7 +205,7 @@ class LostReplicaTest implements Network {
             new QueryEngine.Limits(pageRows, pageRows, 1L << 30, 1L << 31, Long.MAX_VALUE),
             folder),
         query,
-        new PreparedPlan(outline, Optimizer.choose(outline, first.catalog(), 0, Estimates.CATALOG)),
+        new PreparedPlan(blocks, Optimizer.choose(blocks, first.catalog(), 0, Estimates.CATALOG)),
         Double.POSITIVE_INFINITY,
         sink);
     return rows.all;

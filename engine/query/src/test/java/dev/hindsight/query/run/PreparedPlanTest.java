@@ -13,8 +13,8 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.PlanBuilder;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
@@ -93,9 +93,9 @@ class PreparedPlanTest {
   }
 
   private static PreparedPlan plan(TestFederation stores, String text) {
-    Outline outline = Outline.of(Queries.parse(PREFIX + text, null).shape());
+    QueryBlocks blocks = QueryBlocks.of(Queries.parse(PREFIX + text, null).shape());
     return new PreparedPlan(
-        outline, Optimizer.choose(outline, stores.catalog(), 0, Estimates.CATALOG));
+        blocks, Optimizer.choose(blocks, stores.catalog(), 0, Estimates.CATALOG));
   }
 
   private static void insert(

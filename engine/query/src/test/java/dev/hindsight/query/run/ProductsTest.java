@@ -15,7 +15,7 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.sparql.Queries;
@@ -232,11 +232,10 @@ class ProductsTest {
   }
 
   private static long work(TestFederation federation, Query query, long shapeClass, int rows) {
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
     PreparedPlan plan =
         new PreparedPlan(
-            outline,
-            Optimizer.choose(outline, federation.catalog(), shapeClass, Estimates.CATALOG));
+            blocks, Optimizer.choose(blocks, federation.catalog(), shapeClass, Estimates.CATALOG));
     TestFederation.Rows answer = new TestFederation.Rows();
     Work work =
         federation

@@ -13,7 +13,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.TestFederation;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -307,7 +307,7 @@ class QueryEngineTest {
                       .query(
                           Queries.parse(PREFIX + "SELECT ?y { " + where + " } ORDER BY ?y", null))
                       .on(named);
-              assertTrue(query.isLocal(Outline.of(query.shape())), where);
+              assertTrue(query.isLocal(QueryBlocks.of(query.shape())), where);
               for (int seed = 0; seed < 100; seed++) {
                 assertEquals(expected, text(stores.select(query, new Random(seed))), where);
               }

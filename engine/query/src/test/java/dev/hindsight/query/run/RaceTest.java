@@ -14,7 +14,7 @@ import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Lookup;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ class RaceTest {
 
   private record Outcome(List<String> rows, Work work) {}
 
-  private Outline outline;
+  private QueryBlocks outline;
   private Choices choices;
   private PreparedPlan racing;
   private int plannings;
@@ -71,7 +71,7 @@ class RaceTest {
 
   @BeforeEach
   void plan() {
-    outline = Outline.of(query(0, 0).shape());
+    outline = QueryBlocks.of(query(0, 0).shape());
     choices = Optimizer.choose(outline, federation.catalog(), 0, Estimates.CATALOG);
 
     fromMaker =
@@ -129,7 +129,7 @@ class RaceTest {
         "PREFIX : <urn:x:> SELECT * { VALUES ?m { :maker%d :none } VALUES ?t { :town%d :none } ?x :madeBy ?m . ?r :about ?x . ?r :site ?y . ?y :in ?t }";
     for (String each : List.of(text.formatted(0, 500), text.formatted(500, 0))) {
       Query query = federation.query(Queries.parse(each, null));
-      Outline shape = Outline.of(query.shape());
+      QueryBlocks shape = QueryBlocks.of(query.shape());
       Choices baseline = Optimizer.choose(shape, federation.catalog(), 0, Estimates.CATALOG);
 
       Outcome outcome =
@@ -173,7 +173,7 @@ class RaceTest {
                   "PREFIX : <urn:x:> SELECT * { ?y :in :town0 . ?x :madeBy :%s . ?r :about ?x . ?r :site ?y }"
                       .formatted(maker),
                   null));
-      Outline shape = Outline.of(query.shape());
+      QueryBlocks shape = QueryBlocks.of(query.shape());
       PreparedPlan fetching =
           inOrder(shape, Choices.Method.BIND_OBJECT, ":in>", ":madeBy>", ":about>", ":site>");
       PreparedPlan checking =
@@ -223,7 +223,7 @@ class RaceTest {
   }
 
   /** The patterns by a part of their text, with a method for the last. */
-  private static PreparedPlan inOrder(Outline shape, Choices.Method last, String... patterns) {
+  private static PreparedPlan inOrder(QueryBlocks shape, Choices.Method last, String... patterns) {
     List<Choices.Move> any =
         Optimizer.choose(shape, federation.catalog(), 0, Estimates.CATALOG).blocks().getFirst();
     List<Choices.Move> moves = new ArrayList<>();
@@ -250,7 +250,7 @@ class RaceTest {
     return plan.choices().blocks().stream()
         .flatMap(List::stream)
         .map(move -> move.step().item())
-        .filter(item -> plan.outline().describe(item).matches(".*:(about|site)> .*"))
+        .filter(item -> plan.blocks().describe(item).matches(".*:(about|site)> .*"))
         .map(item -> new Lookup(item, false, true))
         .findFirst()
         .orElseThrow();

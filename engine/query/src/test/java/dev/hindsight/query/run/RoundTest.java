@@ -2,8 +2,8 @@ package dev.hindsight.query.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hindsight.query.run.Replicas.Holders;
-import dev.hindsight.query.run.Replicas.Node;
+import dev.hindsight.query.run.ReplicaSelector.Holders;
+import dev.hindsight.query.run.ReplicaSelector.Node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -12,7 +12,7 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -97,7 +97,7 @@ class ScoutingTest {
       where.append(extras.get(i % extras.size()));
       where.append(" ?v2 :p%d %s".formatted(random.nextInt(4), i % 4 == 0 ? "?v0" : ":n" + i % 30));
       Query query = query(i % 2 == 0 ? where.toString() : "SELECT DISTINCT ?v0 { " + where + " }");
-      Outline outline = Outline.of(query.shape());
+      QueryBlocks outline = QueryBlocks.of(query.shape());
       Choices upsideDown =
           Optimizer.choose(outline, federation.catalog(), 0, (_, fanOut) -> 1 / (1 + fanOut));
       PreparedPlan restless = plan(outline, upsideDown, random.nextInt(3));
@@ -121,7 +121,7 @@ class ScoutingTest {
   @Test
   void keysSentAheadForRowsThatAreThenDroppedReadNoLongList() {
     Query query = query(":club :has ?m . ?m :chosen ?c . ?m :tag ?t");
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks outline = QueryBlocks.of(query.shape());
     // On these beliefs the tags are worth asking for before it is known who is chosen.
     Choices hasty =
         Optimizer.choose(
@@ -143,7 +143,7 @@ class ScoutingTest {
   @Test
   void aHubThatScoutsMissIsNotReadEither() {
     Query query = query(":right :holds ?leaf . ?twig :leaf ?leaf . :left :twig ?twig");
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks outline = QueryBlocks.of(query.shape());
     Choices fromRight =
         Optimizer.choose(
             outline,
@@ -164,7 +164,7 @@ class ScoutingTest {
     return federation.query(Queries.parse("PREFIX : <urn:x:> SELECT * { " + where + " }", null));
   }
 
-  private static PreparedPlan plan(Outline outline, Choices choices, int blindRows) {
+  private static PreparedPlan plan(QueryBlocks outline, Choices choices, int blindRows) {
     return new PreparedPlan(
         outline, new Choices(choices.blocks(), 0, blindRows), (_, _, _) -> Optional.empty());
   }

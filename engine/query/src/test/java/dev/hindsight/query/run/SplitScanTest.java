@@ -11,7 +11,7 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
@@ -93,11 +93,11 @@ class SplitScanTest {
     QueryEngine plain = new QueryEngine(stores, Endpoints.NONE);
     List<List<Term>> expected = stores.select(plain, stores.query(parsed), new ArrayList<>());
     Query query = stores.query(parsed).on(stores.copy(Coverage.ALL));
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
     PreparedPlan plan =
         new PreparedPlan(
-            outline,
-            Optimizer.choose(outline, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
+            blocks,
+            Optimizer.choose(blocks, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
     // In the smaller memory, helpers give up their parts and the main run spills.
     for (long bytes : new long[] {1L << 30, 1L << 20}) {
       QueryEngine engine =

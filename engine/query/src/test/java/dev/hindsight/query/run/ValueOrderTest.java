@@ -13,7 +13,7 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
@@ -149,11 +149,11 @@ class ValueOrderTest {
             mask);
     List<RunStats> stats = new ArrayList<>();
     List<List<Term>> expected = stores.select(engine, query, stats);
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
     PreparedPlan plan =
         new PreparedPlan(
-            outline,
-            Optimizer.choose(outline, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
+            blocks,
+            Optimizer.choose(blocks, query.catalog(), ShapeClass.ON_COPY, Estimates.CATALOG));
     for (int run = 0; run < 3; run++) {
       TestFederation.Rows rows = new TestFederation.Rows();
       stats.add(

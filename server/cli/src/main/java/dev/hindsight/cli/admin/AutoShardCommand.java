@@ -37,19 +37,19 @@ final class AutoShardCommand extends ChangeCommand {
   List<String> used = List.of();
 
   @Override
-  void change(Changer changer) throws IOException {
+  void change(Reconfiguration reconfiguration) throws IOException {
     Usage.require(state.equals("on") || state.equals("off"), "say on or off");
     Usage.require(bound == null || bound == 0 || bound >= 1 << 20, "--bound is 0, or at least 1m");
-    used.forEach(changer::requireReplicaNode);
+    used.forEach(reconfiguration::requireReplicaNode);
     for (String node : used) {
-      changer.markDrained(node, false);
+      reconfiguration.markDrained(node, false);
     }
-    LedgerClient ledger = changer.operator().ledger();
+    LedgerClient ledger = reconfiguration.operator().ledger();
     if (bound != null) {
       Fiber.await(ledger.amend(ShardingSettings.bound(bound)));
     }
     Fiber.await(ledger.amend(ShardingSettings.turn(state.equals("on"))));
-    changer.alertPlanners();
+    reconfiguration.alertPlanners();
     System.out.println("Automatic sharding is " + state + ".");
   }
 }

@@ -18,7 +18,7 @@ abstract class ChangeCommand implements Callable<Integer> {
   @Spec @Nullable CommandSpec spec;
   @Mixin FolderOption folder = new FolderOption();
 
-  abstract void change(Changer changer) throws IOException;
+  abstract void change(Reconfiguration reconfiguration) throws IOException;
 
   boolean onlyLooks() {
     return false;
@@ -26,25 +26,25 @@ abstract class ChangeCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException {
-    try (Changer changer = new Changer(folder.open())) {
+    try (Reconfiguration reconfiguration = new Reconfiguration(folder.open())) {
       if (onlyLooks()) {
-        change(changer);
+        change(reconfiguration);
       } else {
-        changeOnRecord(changer, lineOf(requireNonNull(spec)));
+        changeOnRecord(reconfiguration, lineOf(requireNonNull(spec)));
       }
     }
     return 0;
   }
 
   /** The start is noted too, since a command may be killed midway. */
-  private void changeOnRecord(Changer changer, String line) throws IOException {
-    changer.operator().audit(line, "STARTED");
+  private void changeOnRecord(Reconfiguration reconfiguration, String line) throws IOException {
+    reconfiguration.operator().audit(line, "STARTED");
     String result = "FAILED";
     try {
-      change(changer);
+      change(reconfiguration);
       result = "OK";
     } finally {
-      changer.operator().audit(line, result);
+      reconfiguration.operator().audit(line, result);
     }
   }
 

@@ -45,21 +45,22 @@ final class DrainCommand extends ChangeCommand {
   List<String> on = List.of();
 
   @Override
-  void change(Changer changer) throws IOException {
-    changer.cluster().config().node(name);
-    on.forEach(changer::requireReplicaNode);
+  void change(Reconfiguration reconfiguration) throws IOException {
+    reconfiguration.cluster().config().node(name);
+    on.forEach(reconfiguration::requireReplicaNode);
     // Drains take turns, or each would fill the node that the other empties.
     try (FileChannel turn =
-            FileChannel.open(changer.cluster().folder().resolve("drain.lock"), CREATE, WRITE);
+            FileChannel.open(
+                reconfiguration.cluster().folder().resolve("drain.lock"), CREATE, WRITE);
         FileLock _ = take(turn)) {
       // The drain before may have added nodes.
-      changer.cluster().reconfigure(present -> present);
-      empty(changer);
+      reconfiguration.cluster().reconfigure(present -> present);
+      empty(reconfiguration);
 
       // An earlier run may have been cut short after its last change.
-      changer.awaitHandover(name);
-      Mirrors.complete(changer);
-      changer.awaitHistory(name);
+      reconfiguration.awaitHandover(name);
+      Mirrors.complete(reconfiguration);
+      reconfiguration.awaitHistory(name);
     }
     System.out.println(name + " holds nothing.");
   }
@@ -73,45 +74,46 @@ final class DrainCommand extends ChangeCommand {
     return turn.lock();
   }
 
-  private void empty(Changer changer) throws IOException {
-    List<Shard> before = held(changer);
-    boolean marked = changer.markDrained(name, true);
+  private void empty(Reconfiguration reconfiguration) throws IOException {
+    List<Shard> before = held(reconfiguration);
+    boolean marked = reconfiguration.markDrained(name, true);
     try {
       // A split may leave new shards here meanwhile.
-      while (!held(changer).isEmpty()) {
-        moveAll(changer);
+      while (!held(reconfiguration).isEmpty()) {
+        moveAll(reconfiguration);
       }
     } catch (RuntimeException refusal) {
       // The mark of a drain that never began would keep the node's shards from being split.
-      if (marked && held(changer).equals(before)) {
-        changer.markDrained(name, false);
+      if (marked && held(reconfiguration).equals(before)) {
+        reconfiguration.markDrained(name, false);
       }
       throw refusal;
     }
   }
 
   /** Voters first, since mirrors go where their hosts' voters have gone. */
-  private void moveAll(Changer changer) throws IOException {
-    for (Shard shard : held(changer)) {
+  private void moveAll(Reconfiguration reconfiguration) throws IOException {
+    for (Shard shard : held(reconfiguration)) {
       if (shard.voters().contains(name)) {
         Usage.require(
-            move(changer, shard, Shard::voters), "no other node can take a replica; add one");
+            move(reconfiguration, shard, Shard::voters),
+            "no other node can take a replica; add one");
       }
     }
-    for (Shard shard : held(changer)) {
+    for (Shard shard : held(reconfiguration)) {
       // Where every node that could take a read-only replica has the shard already, there is
       // nothing
       // to move.
       if (!shard.voters().contains(name)
-          && (shard.isMirror(name) || !move(changer, shard, Shard::nodes))) {
-        Mirrors.complete(shard, changer);
-        changer.dropReplica(shard, name);
+          && (shard.isMirror(name) || !move(reconfiguration, shard, Shard::nodes))) {
+        Mirrors.complete(shard, reconfiguration);
+        reconfiguration.dropReplica(shard, name);
       }
     }
   }
 
-  private List<Shard> held(Changer changer) throws IOException {
-    return changer.operator().layout().shardsOn(name).stream()
+  private List<Shard> held(Reconfiguration reconfiguration) throws IOException {
+    return reconfiguration.operator().layout().shardsOn(name).stream()
         .filter(shard -> !shard.retired())
         .toList();
   }
@@ -119,23 +121,24 @@ final class DrainCommand extends ChangeCommand {
   /**
    * Goes on with a move that has begun, or else begins one. False if no node can take the replica.
    */
-  private boolean move(Changer changer, Shard shard, Function<Shard, List<String>> taken)
+  private boolean move(
+      Reconfiguration reconfiguration, Shard shard, Function<Shard, List<String>> taken)
       throws IOException {
-    Mover mover = new Mover(changer);
+    Mover mover = new Mover(reconfiguration);
     Move begun = mover.find(shard, name).orElse(null);
     if (begun != null && begun.to().equals(name)) {
       mover.callOff(shard, begun);
     } else if (begun != null
         && (on.isEmpty() || on.contains(begun.to()))
-        && changer.operator().report(begun.to()).state().answers()) {
+        && reconfiguration.operator().report(begun.to()).state().answers()) {
       mover.finish(shard, begun);
     } else {
-      Shard now = changer.catalog().layout().shard(shard.id());
+      Shard now = reconfiguration.catalog().layout().shard(shard.id());
       if (now.retired() || !now.nodes().contains(name)) {
         // It was split or moved while others had their turn.
         return true;
       }
-      String target = choose(changer, now, taken.apply(now));
+      String target = choose(reconfiguration, now, taken.apply(now));
       if (target == null) {
         return false;
       }
@@ -153,25 +156,26 @@ final class DrainCommand extends ChangeCommand {
    * A node other than those taken. One that was drained comes last, and a zone with no other voter
    * first.
    */
-  private @Nullable String choose(Changer changer, Shard shard, List<String> taken)
+  private @Nullable String choose(Reconfiguration reconfiguration, Shard shard, List<String> taken)
       throws IOException {
-    if (on.isEmpty() && changer.cluster().isLocal()) {
-      return changer.spawnFor(shard);
+    if (on.isEmpty() && reconfiguration.cluster().isLocal()) {
+      return reconfiguration.spawnFor(shard);
     }
-    ClusterConfig config = changer.cluster().config();
-    Layout layout = changer.operator().layout();
+    ClusterConfig config = reconfiguration.cluster().config();
+    Layout layout = reconfiguration.operator().layout();
     List<@Nullable String> zones = new ArrayList<>();
     shard.voters().stream()
         .filter(voter -> !voter.equals(name))
         .forEach(voter -> zones.add(config.node(voter).zone()));
     Map<String, NodeReport> candidates =
-        changer.operator().reports(on.isEmpty() ? config.namesWith(Role.REPLICA) : on);
+        reconfiguration.operator().reports(on.isEmpty() ? config.namesWith(Role.REPLICA) : on);
     candidates.values().removeIf(report -> !report.state().answers());
-    ShardingSettings settings = new ShardingSettings(changer.catalog());
+    ShardingSettings settings = new ShardingSettings(reconfiguration.catalog());
     Disks disks =
-        new Disks(layout, DiskReport.ask(changer.operator().network(), candidates.keySet()));
+        new Disks(
+            layout, DiskReport.ask(reconfiguration.operator().network(), candidates.keySet()));
     List<String> free = candidates.keySet().stream().filter(node -> !taken.contains(node)).toList();
-    Confinement confinement = on.isEmpty() ? changer.confinement() : Confinement.NONE;
+    Confinement confinement = on.isEmpty() ? reconfiguration.confinement() : Confinement.NONE;
     List<String> allowed =
         free.stream().filter(node -> confinement.allowsMove(layout, shard, name, node)).toList();
     Usage.require(

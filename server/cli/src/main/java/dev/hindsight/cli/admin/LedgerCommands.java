@@ -38,14 +38,14 @@ final class LedgerCommands {
     abstract void restart(LedgerStart start) throws IOException;
 
     @Override
-    final void change(Changer changer) throws IOException {
+    final void change(Reconfiguration reconfiguration) throws IOException {
       try (FileChannel turn =
               FileChannel.open(
-                  changer.cluster().folder().resolve("ledger.lock"),
+                  reconfiguration.cluster().folder().resolve("ledger.lock"),
                   StandardOpenOption.CREATE,
                   StandardOpenOption.WRITE);
           FileLock _ = turn.lock()) {
-        restart(new LedgerStart(changer, patience));
+        restart(new LedgerStart(reconfiguration, patience));
       }
     }
   }
@@ -60,13 +60,13 @@ final class LedgerCommands {
     }
 
     @Override
-    void change(Changer changer) {
+    void change(Reconfiguration reconfiguration) {
       Map<String, MemberStatus> answers = new HashMap<>();
-      LedgerStart.awaitMembers(changer)
+      LedgerStart.awaitMembers(reconfiguration)
           .statuses()
           .forEach(status -> answers.put(status.name(), status));
       TextTable table = new TextTable("NAME", "VERSION", "TERM", "LOG", "STATE");
-      for (String name : changer.cluster().config().namesWith(Role.LEDGER)) {
+      for (String name : reconfiguration.cluster().config().namesWith(Role.LEDGER)) {
         MemberStatus status = answers.get(name);
         if (status == null) {
           table.add(name, "-", "-", "-", "unreachable");

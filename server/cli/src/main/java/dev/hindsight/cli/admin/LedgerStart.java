@@ -39,7 +39,7 @@ final class LedgerStart {
   private static final Duration MEMBERS_LIMIT = Duration.ofSeconds(30);
   private static final Duration FOUNDING_LIMIT = Duration.ofMinutes(2);
 
-  private final Changer changer;
+  private final Reconfiguration reconfiguration;
   private final ClusterConfig config;
   private final Duration patience;
   private final LedgerAdmin admin;
@@ -50,20 +50,20 @@ final class LedgerStart {
   /** Whether a try has failed that may yet come into force. */
   private boolean inDoubt;
 
-  LedgerStart(Changer changer, Duration patience) {
-    this.changer = changer;
+  LedgerStart(Reconfiguration reconfiguration, Duration patience) {
+    this.reconfiguration = reconfiguration;
     this.patience = patience;
-    config = changer.cluster().config();
-    tokenFile = changer.cluster().folder().resolve(TOKEN_FILE);
-    admin = awaitMembers(changer);
+    config = reconfiguration.cluster().config();
+    tokenFile = reconfiguration.cluster().folder().resolve(TOKEN_FILE);
+    admin = awaitMembers(reconfiguration);
   }
 
   /** Gives members that have only just started the time to answer, so that they count. */
-  static LedgerAdmin awaitMembers(Changer changer) {
-    List<String> members = changer.cluster().config().namesWith(Role.LEDGER);
-    LedgerAdmin admin = changer.operator().members();
+  static LedgerAdmin awaitMembers(Reconfiguration reconfiguration) {
+    List<String> members = reconfiguration.cluster().config().namesWith(Role.LEDGER);
+    LedgerAdmin admin = reconfiguration.operator().members();
     long running =
-        changer.operator().reports(members).values().stream()
+        reconfiguration.operator().reports(members).values().stream()
             .filter(report -> report.state().answers())
             .count();
     Polling.await(MEMBERS_LIMIT, () -> admin.statuses().size() >= running);
@@ -99,12 +99,12 @@ final class LedgerStart {
       force(order, lost);
     }
     awaitService(order.mayForce() ? FOUNDING_LIMIT : patience);
-    report(order, Fiber.await(changer.operator().ledger().snapshot()));
+    report(order, Fiber.await(reconfiguration.operator().ledger().snapshot()));
   }
 
   /** Naming a zone does not overrule a gateway there that can say what it has seen. */
   private boolean isSilent(String node) {
-    return changer.operator().reports(List.of(node)).values().stream()
+    return reconfiguration.operator().reports(List.of(node)).values().stream()
         .noneMatch(report -> report.state().answers());
   }
 
@@ -125,7 +125,7 @@ final class LedgerStart {
     settings.add(config.settings().policy().asSetting());
     if (config.tls()) {
       String token = GatewaySettings.newToken();
-      settings.addAll(Tokens.startingOver(RootTokens.hashes(changer, lost), token));
+      settings.addAll(Tokens.startingOver(RootTokens.hashes(reconfiguration, lost), token));
       keepTokens(earlier + token + "\n");
     }
     StartOrder order = new StartOrder(bare.waived(), bare.without(), bare.history(), settings);
@@ -219,7 +219,7 @@ final class LedgerStart {
     } else {
       System.out.println("The ledger serves. Nothing was forced, so its writes and tokens stand.");
     }
-    changer.operator().printOutages();
+    reconfiguration.operator().printOutages();
     if (token.isPresent()) {
       System.out.println("Every token has ended, the root token too. This one has admin on '*':");
       System.out.println(token.get());

@@ -21,34 +21,36 @@ final class Mirrors {
   private Mirrors() {}
 
   /** A node has one replica of a shard, so a mirror may have lost its own with another's. */
-  static void complete(Changer changer) throws IOException {
-    giveReplicas(_ -> true, changer);
+  static void complete(Reconfiguration reconfiguration) throws IOException {
+    giveReplicas(_ -> true, reconfiguration);
   }
 
-  static void complete(Shard shard, Changer changer) throws IOException {
-    giveReplicas(replica -> replica.shard() == shard.id(), changer);
+  static void complete(Shard shard, Reconfiguration reconfiguration) throws IOException {
+    giveReplicas(replica -> replica.shard() == shard.id(), reconfiguration);
   }
 
   /** Gives a voter of a store its part of the mirrors that the store hosts. */
-  static void extend(int host, String node, Changer changer) throws IOException {
-    giveReplicas(replica -> replica.hostStore() == host && replica.node().equals(node), changer);
+  static void extend(int host, String node, Reconfiguration reconfiguration) throws IOException {
+    giveReplicas(
+        replica -> replica.hostStore() == host && replica.node().equals(node), reconfiguration);
   }
 
-  private static void giveReplicas(Predicate<LayoutChange.AddMirrorReplica> which, Changer changer)
+  private static void giveReplicas(
+      Predicate<LayoutChange.AddMirrorReplica> which, Reconfiguration reconfiguration)
       throws IOException {
-    for (var replica : new MirrorReplicas(changer.catalog()).wanted()) {
+    for (var replica : new MirrorReplicas(reconfiguration.catalog()).wanted()) {
       if (which.test(replica)) {
-        Shard shard = changer.catalog().layout().shard(replica.shard());
+        Shard shard = reconfiguration.catalog().layout().shard(replica.shard());
         // A planner may be adding it too.
-        if (changer.amend(
+        if (reconfiguration.amend(
             now ->
                 Optional.of(replica)
                     .filter(new MirrorReplicas(now)::lacks)
                     .map(LayoutChange.class::cast))) {
-          System.out.println(replica.node() + " mirrors " + changer.nameOf(shard) + ".");
+          System.out.println(replica.node() + " mirrors " + reconfiguration.nameOf(shard) + ".");
         }
-        if (changer.operator().report(replica.node()).state().answers()) {
-          changer.awaitReplica(shard, replica.node());
+        if (reconfiguration.operator().report(replica.node()).state().answers()) {
+          reconfiguration.awaitReplica(shard, replica.node());
         }
       }
     }

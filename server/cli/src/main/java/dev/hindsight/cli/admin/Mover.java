@@ -15,9 +15,9 @@ import java.util.function.BiFunction;
  * Moves replicas for a command. Each move is noted in the ledger, so that a later run, or the
  * cluster itself, finishes one that was interrupted, and adds no second replica.
  */
-record Mover(Changer changer) {
+record Mover(Reconfiguration reconfiguration) {
   private MoveSteps steps() {
-    return new MoveSteps(changer.catalog(), false);
+    return new MoveSteps(reconfiguration.catalog(), false);
   }
 
   /** The move of a shard that a node takes part in, whoever began it. */
@@ -34,13 +34,13 @@ record Mover(Changer changer) {
 
   /** It does nothing if another has changed the shard so that the move makes no more sense. */
   void begin(Shard shard, Move move) throws IOException {
-    changer.requireReplicaNode(move.to());
-    changer.requireInService(shard);
+    reconfiguration.requireReplicaNode(move.to());
+    reconfiguration.requireInService(shard);
     Optional<Move> other = find(shard, move.to());
     if (other.isPresent()) {
       callOff(shard, other.get());
     }
-    changer.place(
+    reconfiguration.place(
         catalog -> {
           MoveSteps steps = new MoveSteps(catalog, false);
           Shard now = catalog.layout().shard(shard.id());
@@ -57,27 +57,27 @@ record Mover(Changer changer) {
 
   /** It stops early if another takes a step of the move, or splits its shard. */
   void finish(Shard shard, Move move) throws IOException {
-    String name = changer.nameOf(shard);
-    changer.awaitReplica(shard, move.to(), () -> isOver(move));
+    String name = reconfiguration.nameOf(shard);
+    reconfiguration.awaitReplica(shard, move.to(), () -> isOver(move));
     if (isOver(move)) {
       return;
     }
-    Mirrors.noteAll(changer.operator());
+    Mirrors.noteAll(reconfiguration.operator());
     Move last = steps().needsPromotion(move) ? move.afterPromotion() : move;
     if (!last.equals(move) && !take(move, MoveSteps::advance)) {
       return;
     }
-    changer.announceReplica(shard, move.to(), last.promoted());
-    changer.requireOthers(shard, move.from());
+    reconfiguration.announceReplica(shard, move.to(), last.promoted());
+    reconfiguration.requireOthers(shard, move.from());
     if (take(last, MoveSteps::advance)) {
-      changer.awaitLeaving(name, move.from());
+      reconfiguration.awaitLeaving(name, move.from());
     }
   }
 
   /** A long catch-up outlasts a time without the ledger. */
   private boolean isOver(Move move) {
     return Fiber.await(
-        changer
+        reconfiguration
             .operator()
             .ledger()
             .snapshot()
@@ -86,16 +86,16 @@ record Mover(Changer changer) {
   }
 
   void callOff(Shard shard, Move move) throws IOException {
-    changer.requireOthers(shard, move.to());
-    Mirrors.noteAll(changer.operator());
+    reconfiguration.requireOthers(shard, move.to());
+    Mirrors.noteAll(reconfiguration.operator());
     if (take(move, MoveSteps::callOff)) {
-      changer.awaitLeaving(changer.nameOf(shard), move.to());
+      reconfiguration.awaitLeaving(reconfiguration.nameOf(shard), move.to());
     }
   }
 
   private boolean take(Move move, BiFunction<MoveSteps, Move, LayoutChange> step)
       throws IOException {
-    return changer.amend(
+    return reconfiguration.amend(
         catalog ->
             Optional.of(new MoveSteps(catalog, false))
                 .filter(steps -> steps.moves().contains(move))

@@ -60,16 +60,16 @@ final class NodeCommands {
      * @param former the node whose place it takes, and so by default its ports and its zone
      */
     void put(
-        Changer changer,
+        Reconfiguration reconfiguration,
         BiFunction<String, Set<String>, String> naming,
         List<Role> roles,
         @Nullable NodeConfig former)
         throws IOException {
-      LocalCluster cluster = changer.cluster();
+      LocalCluster cluster = reconfiguration.cluster();
       if (host == null) {
         throw Usage.error("give the node's --host");
       }
-      changer.requireChangeable();
+      reconfiguration.requireChangeable();
       ClusterConfig config = cluster.config();
       NodeConfig model = former == null ? config.nodes().getFirst() : former;
       Address.Tcp usual = (Address.Tcp) Address.parse(model.address());
@@ -81,7 +81,7 @@ final class NodeCommands {
               ? model.httpAddress().port()
               : config.gateways().getFirst().getPort();
       int httpPort = port == null ? usualHttp : port;
-      Map<String, String> known = changer.catalog().layout().addresses();
+      Map<String, String> known = reconfiguration.catalog().layout().addresses();
       known.forEach(
           (other, address) ->
               Usage.require(
@@ -114,9 +114,9 @@ final class NodeCommands {
                   place,
                   httpPort));
       String name = requireNonNull(named.get());
-      changer.announce(cluster.config().node(name));
+      reconfiguration.announce(cluster.config().node(name));
       if (roles.contains(Role.GATEWAY)) {
-        RootTokens.withholdIfEnded(changer, config.gateways(), name);
+        RootTokens.withholdIfEnded(reconfiguration, config.gateways(), name);
       }
       System.out.printf(
           "Copy %s and the files in %s to %s, and run there:%n"
@@ -142,14 +142,17 @@ final class NodeCommands {
   abstract static class Add extends ChangeCommand {
     @Mixin Machine machine = new Machine();
 
-    void add(Changer changer, Role role, String namePrefix) throws IOException {
-      LocalCluster cluster = changer.cluster();
+    void add(Reconfiguration reconfiguration, Role role, String namePrefix) throws IOException {
+      LocalCluster cluster = reconfiguration.cluster();
       if (cluster.isLocal()) {
         machine.requireUnused();
-        changer.awaitReady(changer.spawn(namePrefix, role).name(), 0);
+        reconfiguration.awaitReady(reconfiguration.spawn(namePrefix, role).name(), 0);
       } else {
         machine.put(
-            changer, (host, taken) -> cluster.nameOn(host, namePrefix, taken), List.of(role), null);
+            reconfiguration,
+            (host, taken) -> cluster.nameOn(host, namePrefix, taken),
+            List.of(role),
+            null);
       }
     }
   }
@@ -157,17 +160,18 @@ final class NodeCommands {
   @Command(name = "add-node", description = "Add a replica node that holds nothing yet.")
   static final class AddNode extends Add {
     @Override
-    void change(Changer changer) throws IOException {
-      add(changer, Role.REPLICA, "node-");
+    void change(Reconfiguration reconfiguration) throws IOException {
+      add(reconfiguration, Role.REPLICA, "node-");
     }
   }
 
   @Command(name = "add-gateway", description = "Add a gateway.")
   static final class AddGateway extends Add {
     @Override
-    void change(Changer changer) throws IOException {
-      add(changer, Role.GATEWAY, "gateway-");
-      System.out.println("Its address is " + changer.cluster().config().gateways().getLast());
+    void change(Reconfiguration reconfiguration) throws IOException {
+      add(reconfiguration, Role.GATEWAY, "gateway-");
+      System.out.println(
+          "Its address is " + reconfiguration.cluster().config().gateways().getLast());
     }
   }
 
@@ -184,20 +188,20 @@ final class NodeCommands {
     @Mixin Machine machine = new Machine();
 
     @Override
-    void change(Changer changer) throws IOException {
-      LocalCluster cluster = changer.cluster();
+    void change(Reconfiguration reconfiguration) throws IOException {
+      LocalCluster cluster = reconfiguration.cluster();
       NodeConfig node = cluster.config().node(name);
       // An older copy of the folder has the address from before an earlier replacement.
-      String address = changer.catalog().layout().addresses().get(name);
+      String address = reconfiguration.catalog().layout().addresses().get(name);
       if (address != null && !cluster.isLocal()) {
-        changer.operator().network().locate(name, Address.parse(address));
+        reconfiguration.operator().network().locate(name, Address.parse(address));
       }
       Usage.require(
-          !changer.operator().report(name).state().answers()
+          !reconfiguration.operator().report(name).state().answers()
               && cluster.process(name).find().isEmpty(),
           name + " is still running; stop it first");
       try {
-        requireSpare(changer, node);
+        requireSpare(reconfiguration, node);
       } catch (HindsightException refusal) {
         throw new HindsightException(
             refusal.code(),
@@ -213,10 +217,10 @@ final class NodeCommands {
           moveContents(old, kept.resolve(name + "." + Instant.now().toEpochMilli()));
         }
         cluster.start(name);
-        changer.awaitReady(name, 0);
+        reconfiguration.awaitReady(name, 0);
         System.out.println(name + " is ready.");
       } else {
-        machine.put(changer, (_, _) -> name, node.roles(), node);
+        machine.put(reconfiguration, (_, _) -> name, node.roles(), node);
       }
     }
 
@@ -234,10 +238,11 @@ final class NodeCommands {
    * Refuses unless every group that the node is in has a ready majority without it. No replica of a
    * waived or fenced store is ready, so there is no service to keep.
    */
-  private static void requireSpare(Changer changer, NodeConfig node) throws IOException {
+  private static void requireSpare(Reconfiguration reconfiguration, NodeConfig node)
+      throws IOException {
     List<List<String>> groups = new ArrayList<>();
-    groups.add(changer.cluster().config().namesWith(Role.LEDGER));
-    Catalog catalog = Fiber.await(changer.operator().ledger().snapshot());
+    groups.add(reconfiguration.cluster().config().namesWith(Role.LEDGER));
+    Catalog catalog = Fiber.await(reconfiguration.operator().ledger().snapshot());
     catalog.layout().shardsOn(node.name()).stream()
         .filter(shard -> !shard.retired() && !catalog.outages().covers(shard.store()))
         .forEach(shard -> groups.add(shard.voters()));
@@ -247,12 +252,12 @@ final class NodeCommands {
       // Just after another change, a copy may be catching up for a moment.
       Usage.require(
           Polling.await(
-              Changer.SPARE_LIMIT,
+              Reconfiguration.SPARE_LIMIT,
               () ->
-                  changer.operator().reports(others).entrySet().stream()
+                  reconfiguration.operator().reports(others).entrySet().stream()
                           .filter(
                               each ->
-                                  changer
+                                  reconfiguration
                                       .operator()
                                       .isReady(each.getKey(), each.getValue(), Outages::stores))
                           .count()
@@ -262,16 +267,17 @@ final class NodeCommands {
   }
 
   /** A cluster's only gateway can be restarted, and so can one that is not serving anyway. */
-  private static void requireAnotherGateway(Changer changer, NodeConfig node) {
-    List<String> others = new ArrayList<>(changer.cluster().config().namesWith(Role.GATEWAY));
+  private static void requireAnotherGateway(Reconfiguration reconfiguration, NodeConfig node) {
+    List<String> others =
+        new ArrayList<>(reconfiguration.cluster().config().namesWith(Role.GATEWAY));
     if (others.remove(node.name())
         && !others.isEmpty()
-        && changer.operator().report(node.name()).state().isReady()) {
+        && reconfiguration.operator().report(node.name()).state().isReady()) {
       Usage.require(
           Polling.await(
-              Changer.SPARE_LIMIT,
+              Reconfiguration.SPARE_LIMIT,
               () ->
-                  changer.operator().reports(others).values().stream()
+                  reconfiguration.operator().reports(others).values().stream()
                       .anyMatch(report -> report.state().isReady())),
           "without %s, no other gateway is ready".formatted(node.name()));
     }
@@ -283,28 +289,28 @@ final class NodeCommands {
     String name = "";
 
     @Override
-    void change(Changer changer) throws IOException {
-      LocalCluster cluster = changer.cluster();
+    void change(Reconfiguration reconfiguration) throws IOException {
+      LocalCluster cluster = reconfiguration.cluster();
       NodeConfig node = cluster.config().node(name);
       Usage.require(
           !node.has(Role.LEDGER) && !node.has(Role.PLANNER),
           "a ledger member or planner can be replaced, but not removed");
       if (node.has(Role.REPLICA)) {
-        requireEmpty(changer);
-        changer.awaitHistory(name);
+        requireEmpty(reconfiguration);
+        reconfiguration.awaitHistory(name);
       }
       cluster.reconfigure(
           present -> {
-            requireEmpty(changer);
+            requireEmpty(reconfiguration);
             Usage.require(
                 !present.namesWith(Role.GATEWAY).equals(List.of(name)),
                 name + " is the only gateway");
-            changer.awaitHandover(name);
-            changer.markDrained(name, true);
+            reconfiguration.awaitHandover(name);
+            reconfiguration.markDrained(name, true);
             // Until then the cluster could give it a shard.
-            requireEmpty(changer);
-            Fiber.await(changer.operator().ledger().amend(ShardingSettings.removed(name)));
-            changer.amend(new LayoutChange.SetAddress(name, ""));
+            requireEmpty(reconfiguration);
+            Fiber.await(reconfiguration.operator().ledger().amend(ShardingSettings.removed(name)));
+            reconfiguration.amend(new LayoutChange.SetAddress(name, ""));
             if (cluster.isLocal()) {
               cluster.stop(List.of(name));
             }
@@ -314,9 +320,9 @@ final class NodeCommands {
       System.out.println(name + " is no longer part of the cluster.");
     }
 
-    private void requireEmpty(Changer changer) throws IOException {
+    private void requireEmpty(Reconfiguration reconfiguration) throws IOException {
       Usage.require(
-          changer.operator().layout().shardsOn(name).stream().allMatch(Shard::retired),
+          reconfiguration.operator().layout().shardsOn(name).stream().allMatch(Shard::retired),
           name + " still holds shards; drain it first");
     }
   }
@@ -339,8 +345,8 @@ final class NodeCommands {
     Duration pause = Duration.ofSeconds(5);
 
     @Override
-    void change(Changer changer) throws IOException {
-      LocalCluster cluster = changer.cluster();
+    void change(Reconfiguration reconfiguration) throws IOException {
+      LocalCluster cluster = reconfiguration.cluster();
       List<NodeConfig> nodes =
           (names.isEmpty() ? cluster.names() : names).stream().map(cluster.config()::node).toList();
       long nextGatewayNanos = System.nanoTime();
@@ -348,17 +354,17 @@ final class NodeCommands {
         if (node.has(Role.GATEWAY)) {
           Fiber.sleepNanos(Math.max(0, nextGatewayNanos - System.nanoTime()));
         }
-        changer.awaitHandover(node.name());
-        requireSpare(changer, node);
-        requireAnotherGateway(changer, node);
+        reconfiguration.awaitHandover(node.name());
+        requireSpare(reconfiguration, node);
+        requireAnotherGateway(reconfiguration, node);
         long formerLife = 0;
         if (cluster.isLocal()) {
           cluster.stop(List.of(node.name()));
           cluster.start(node.name());
         } else {
-          formerLife = changer.endProcess(node.name());
+          formerLife = reconfiguration.endProcess(node.name());
         }
-        changer.awaitReady(node.name(), formerLife);
+        reconfiguration.awaitReady(node.name(), formerLife);
         if (node.has(Role.GATEWAY)) {
           nextGatewayNanos = System.nanoTime() + pause.toNanos();
         }

@@ -42,12 +42,12 @@ final class RebalanceCommand extends ChangeCommand {
   boolean history;
 
   @Override
-  void change(Changer changer) throws IOException {
+  void change(Reconfiguration reconfiguration) throws IOException {
     Usage.require(watch.toMillis() >= 100, "--watch must be at least 0.1s");
-    Layout layout = changer.operator().layout();
-    List<Balance> balances = measure(changer, layout);
+    Layout layout = reconfiguration.operator().layout();
+    List<Balance> balances = measure(reconfiguration, layout);
     double before = busiest(balances);
-    Confinement confinement = changer.confinement();
+    Confinement confinement = reconfiguration.confinement();
     Predicate<Balance.Addition> allowed =
         addition -> confinement.allows(layout, layout.shard(addition.shard()), addition.node());
     List<Balance.Addition> additions =
@@ -56,14 +56,14 @@ final class RebalanceCommand extends ChangeCommand {
       Shard shard = layout.shard(addition.shard());
       if (dryRun) {
         System.out.printf(
-            "%s would get a replica of %s.%n", addition.node(), changer.nameOf(shard));
+            "%s would get a replica of %s.%n", addition.node(), reconfiguration.nameOf(shard));
       } else {
-        changer.beginReplica(shard, addition.node());
+        reconfiguration.beginReplica(shard, addition.node());
       }
     }
     if (!dryRun) {
       for (Balance.Addition addition : additions) {
-        changer.finishReplica(layout.shard(addition.shard()), addition.node(), false);
+        reconfiguration.finishReplica(layout.shard(addition.shard()), addition.node(), false);
       }
     }
     System.out.printf(
@@ -79,14 +79,15 @@ final class RebalanceCommand extends ChangeCommand {
   }
 
   /** A cell's gateways read from that cell, so each is balanced by itself. */
-  private List<Balance> measure(Changer changer, Layout layout) {
-    ClusterConfig config = changer.cluster().config();
+  private List<Balance> measure(Reconfiguration reconfiguration, Layout layout) {
+    ClusterConfig config = reconfiguration.cluster().config();
     List<String> nodes = config.namesWith(Role.REPLICA);
-    Map<String, NodeReport> first = changer.operator().reports(nodes);
+    Map<String, NodeReport> first = reconfiguration.operator().reports(nodes);
     long start = System.nanoTime();
     Fiber.sleepNanos(watch.toNanos());
     ReplicaLoad traffic =
-        new ReplicaLoad(first, changer.operator().reports(nodes), System.nanoTime() - start);
+        new ReplicaLoad(
+            first, reconfiguration.operator().reports(nodes), System.nanoTime() - start);
     List<List<String>> groups = config.cells().isEmpty() ? List.of(nodes) : config.cells();
     return groups.stream()
         .map(group -> traffic.balance(layout, group, config.namesWith(Role.GATEWAY), history))

@@ -35,15 +35,16 @@ final class RootTokens {
   private RootTokens() {}
 
   /** Gives a new gateway a root token of its own, unless a running one takes the operator's. */
-  static void withholdIfEnded(Changer changer, List<URI> gateways, String node) throws IOException {
-    Secrets operator = new Secrets(changer.cluster().folder());
+  static void withholdIfEnded(Reconfiguration reconfiguration, List<URI> gateways, String node)
+      throws IOException {
+    Secrets operator = new Secrets(reconfiguration.cluster().folder());
     if (!isTaken(operator, gateways)) {
       Path issued = operator.issuedTo(node).adminToken();
       String token = GatewaySettings.newToken();
       TextFiles.writePrivate(issued, token + "\n");
       for (String secret : List.of(operator.rootToken(), token)) {
         Fiber.await(
-            changer
+            reconfiguration
                 .operator()
                 .ledger()
                 .amend(RootHashes.issuing(GatewaySettings.hashToken(secret))));
@@ -60,16 +61,16 @@ final class RootTokens {
    *
    * @param lost the nodes that are not waited for
    */
-  static Set<String> hashes(Changer changer, List<String> lost) throws IOException {
-    Secrets operator = new Secrets(changer.cluster().folder());
+  static Set<String> hashes(Reconfiguration reconfiguration, List<String> lost) throws IOException {
+    Secrets operator = new Secrets(reconfiguration.cluster().folder());
     Set<String> hashes = new TreeSet<>();
     hashes.add(GatewaySettings.hashToken(operator.rootToken()));
-    List<String> gateways = changer.cluster().config().namesWith(Role.GATEWAY);
+    List<String> gateways = reconfiguration.cluster().config().namesWith(Role.GATEWAY);
     List<String> awaited = gateways.stream().filter(name -> !lost.contains(name)).toList();
     Polling.await(
         STARTING,
         () ->
-            changer.operator().reports(awaited).values().stream()
+            reconfiguration.operator().reports(awaited).values().stream()
                 .allMatch(report -> report.state().answers()));
     Map<String, CompletableFuture<byte[]>> asked = new TreeMap<>();
     for (String gateway : gateways) {
@@ -79,7 +80,7 @@ final class RootTokens {
       }
       asked.put(
           gateway,
-          changer
+          reconfiguration
               .operator()
               .network()
               .call(

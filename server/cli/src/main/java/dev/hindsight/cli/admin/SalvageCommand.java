@@ -48,26 +48,26 @@ final class SalvageCommand extends ChangeCommand {
   boolean acceptLoss;
 
   @Override
-  void change(Changer changer) throws IOException {
+  void change(Reconfiguration reconfiguration) throws IOException {
     Usage.require(!(load && discard), "choose one of --load and --discard");
     // It becomes the name of a folder.
     Layout.EMPTY.with(new LayoutChange.AddStore(store, List.of(List.of("trial"))));
-    Path exports = Folders.create(changer.cluster().folder().resolve("salvage"));
+    Path exports = Folders.create(reconfiguration.cluster().folder().resolve("salvage"));
     try (FileChannel turn =
             FileChannel.open(
                 exports.resolve(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         FileLock _ = turn.lock()) {
-      var config = changer.cluster().config();
+      var config = reconfiguration.cluster().config();
       Salvage salvage =
           new Salvage(
-              changer.operator().network(),
-              changer.operator().ledger(),
+              reconfiguration.operator().network(),
+              reconfiguration.operator().ledger(),
               config.namesWith(Role.LEDGER),
               config.namesWith(Role.REPLICA),
               store,
               exports.resolve(store));
       if (salvage.isNeeded()) {
-        run(salvage, changer);
+        run(salvage, reconfiguration);
       } else {
         salvage.tidy();
         System.out.println("Store " + store + " is not fenced, so there is nothing to salvage.");
@@ -75,7 +75,7 @@ final class SalvageCommand extends ChangeCommand {
     }
   }
 
-  private void run(Salvage salvage, Changer changer) throws IOException {
+  private void run(Salvage salvage, Reconfiguration reconfiguration) throws IOException {
     Salvage.Findings found = salvage.export();
     System.out.printf("The export of store %s has %,d quads.%n", store, found.quads());
     list("It may be incomplete:", found.losses());
@@ -91,8 +91,8 @@ final class SalvageCommand extends ChangeCommand {
               .formatted(store));
       save(salvage, false);
       salvage.discard();
-      if (changer.operator().layout().store(store) != null) {
-        changer.awaitStore(store);
+      if (reconfiguration.operator().layout().store(store) != null) {
+        reconfiguration.awaitStore(store);
       }
       System.out.println(
           "The cluster goes on without the writes to " + store + " that were left behind.");
@@ -101,7 +101,7 @@ final class SalvageCommand extends ChangeCommand {
     requireConsent(found);
     save(salvage, true);
     long version = salvage.load();
-    changer.awaitStore(store);
+    reconfiguration.awaitStore(store);
     System.out.printf("Store %s is back, as of version %d.%n", store, version);
   }
 

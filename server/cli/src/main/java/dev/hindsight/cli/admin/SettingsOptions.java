@@ -102,13 +102,14 @@ final class SettingsOptions {
   }
 
   /** Publishes what the ledger keeps, and gives the configuration to save with it. */
-  ClusterConfig publishedOver(ClusterConfig present, Changer changer) throws IOException {
+  ClusterConfig publishedOver(ClusterConfig present, Reconfiguration reconfiguration)
+      throws IOException {
     Settings former = present.settings();
-    Policy trusted = changer.publish(policy, former.policy());
-    List<String> confined = PolicyOptions.replacing(changer.confinement().stores(), noCopy);
+    Policy trusted = reconfiguration.publish(policy, former.policy());
+    List<String> confined = PolicyOptions.replacing(reconfiguration.confinement().stores(), noCopy);
     if (noCopy != null) {
-      Fiber.await(changer.operator().ledger().amend(new Confinement(confined).asSetting()));
-      changer.alertPlanners();
+      Fiber.await(reconfiguration.operator().ledger().amend(new Confinement(confined).asSetting()));
+      reconfiguration.alertPlanners();
     }
     return present.withSettings(over(former, trusted, confined));
   }

@@ -50,13 +50,13 @@ final class StoreCommands {
     List<String> on = List.of();
 
     @Override
-    void change(Changer changer) throws IOException {
+    void change(Reconfiguration reconfiguration) throws IOException {
       Topology.of(List.of(name), shards, replicas, 1);
       // A trial on a copy of the layout refuses a bad name before any process starts.
       LayoutChange trial = new LayoutChange.AddStore(name, List.of(List.of("trial")));
-      changer.operator().layout().with(trial);
+      reconfiguration.operator().layout().with(trial);
       Usage.require(on.isEmpty() || on.size() >= replicas, "--on needs a node for each replica");
-      on.forEach(changer::requireReplicaNode);
+      on.forEach(reconfiguration::requireReplicaNode);
       List<List<String>> voters = new ArrayList<>();
       for (int shard = 0; shard < shards; shard++) {
         voters.add(new ArrayList<>());
@@ -65,12 +65,14 @@ final class StoreCommands {
               .getLast()
               .add(
                   on.isEmpty()
-                      ? changer.spawn(RolePlacement.replicaPrefix(name, shard), Role.REPLICA).name()
+                      ? reconfiguration
+                          .spawn(RolePlacement.replicaPrefix(name, shard), Role.REPLICA)
+                          .name()
                       : on.get((shard * replicas + replica) % on.size()));
         }
       }
-      changer.place(new LayoutChange.AddStore(name, voters), on);
-      changer.awaitStore(name);
+      reconfiguration.place(new LayoutChange.AddStore(name, voters), on);
+      reconfiguration.awaitStore(name);
       System.out.println("Store " + name + " is ready.");
     }
   }
@@ -83,14 +85,15 @@ final class StoreCommands {
     String name = "";
 
     @Override
-    void change(Changer changer) throws IOException {
+    void change(Reconfiguration reconfiguration) throws IOException {
       Set<String> nodes = new TreeSet<>();
-      changer.shards(name, null).forEach(shard -> nodes.addAll(shard.nodes()));
-      changer.amend(new LayoutChange.DropStore(name));
+      reconfiguration.shards(name, null).forEach(shard -> nodes.addAll(shard.nodes()));
+      reconfiguration.amend(new LayoutChange.DropStore(name));
       Mirrors.forget(
-          each -> each.store().equals(name) || each.host().equals(name), changer.operator());
-      Mirrors.complete(changer);
-      Layout layout = changer.operator().layout();
+          each -> each.store().equals(name) || each.host().equals(name),
+          reconfiguration.operator());
+      Mirrors.complete(reconfiguration);
+      Layout layout = reconfiguration.operator().layout();
       nodes.removeIf(node -> !layout.shardsOn(node).isEmpty());
       System.out.println(
           "Store "
@@ -115,12 +118,13 @@ final class StoreCommands {
     boolean readOnly;
 
     @Override
-    void change(Changer changer) throws IOException {
-      for (Shard shard : changer.shards(target.store, target.shard)) {
+    void change(Reconfiguration reconfiguration) throws IOException {
+      for (Shard shard : reconfiguration.shards(target.store, target.shard)) {
         Usage.require(
             !readOnly || on == null || !shard.voters().contains(on),
             on + " already has a voting replica");
-        changer.addReplica(shard, on == null ? changer.spawnFor(shard) : on, !readOnly);
+        reconfiguration.addReplica(
+            shard, on == null ? reconfiguration.spawnFor(shard) : on, !readOnly);
       }
     }
   }
@@ -135,17 +139,17 @@ final class StoreCommands {
     String on = "";
 
     @Override
-    void change(Changer changer) throws IOException {
+    void change(Reconfiguration reconfiguration) throws IOException {
       List<Shard> held =
-          changer.shards(target.store, target.shard).stream()
+          reconfiguration.shards(target.store, target.shard).stream()
               .filter(shard -> shard.nodes().contains(on))
               .toList();
       Usage.require(!held.isEmpty(), on + " has no such replica");
       for (Shard shard : held) {
-        changer.dropReplica(shard, on);
+        reconfiguration.dropReplica(shard, on);
       }
       if (held.stream().noneMatch(this::isMirroredHere)) {
-        Mirrors.complete(changer);
+        Mirrors.complete(reconfiguration);
       }
     }
 
@@ -162,17 +166,17 @@ final class StoreCommands {
     @Mixin ShardOptions target = new ShardOptions();
 
     @Override
-    void change(Changer changer) throws IOException {
-      List<Shard> shards = changer.shards(target.store, target.shard);
-      changer.requireUp(shards);
+    void change(Reconfiguration reconfiguration) throws IOException {
+      List<Shard> shards = reconfiguration.shards(target.store, target.shard);
+      reconfiguration.requireUp(shards);
       for (Shard shard : shards) {
-        changer.amend(new LayoutChange.SplitShard(shard.id()));
-        changer.awaitShards(
-            changer.shards(target.store, null).stream()
+        reconfiguration.amend(new LayoutChange.SplitShard(shard.id()));
+        reconfiguration.awaitShards(
+            reconfiguration.shards(target.store, null).stream()
                 .filter(half -> half.parent() == shard.id())
                 .toList());
         System.out.printf(
-            "%s has %d shards.%n", target.store, changer.shards(target.store, null).size());
+            "%s has %d shards.%n", target.store, reconfiguration.shards(target.store, null).size());
       }
     }
   }
@@ -185,13 +189,13 @@ final class StoreCommands {
     String pair = "";
 
     @Override
-    void change(Changer changer) throws IOException {
+    void change(Reconfiguration reconfiguration) throws IOException {
       Mirror mirror = Mirror.parse(pair);
-      changer.requireUp(changer.shards(mirror.store(), null));
-      Mirrors.noteAll(changer.operator());
-      changer.amend(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
-      Mirrors.note(mirror, changer.operator());
-      changer.awaitStore(mirror.store());
+      reconfiguration.requireUp(reconfiguration.shards(mirror.store(), null));
+      Mirrors.noteAll(reconfiguration.operator());
+      reconfiguration.amend(new LayoutChange.AddMirror(mirror.store(), mirror.host()));
+      Mirrors.note(mirror, reconfiguration.operator());
+      reconfiguration.awaitStore(mirror.store());
       System.out.println(mirror.host() + " mirrors " + mirror.store() + ".");
     }
   }
@@ -202,11 +206,11 @@ final class StoreCommands {
     String pair = "";
 
     @Override
-    void change(Changer changer) throws IOException {
+    void change(Reconfiguration reconfiguration) throws IOException {
       Mirror mirror = Mirror.parse(pair);
-      changer.amend(new LayoutChange.DropMirror(mirror.store(), mirror.host()));
-      Mirrors.forget(mirror::equals, changer.operator());
-      Mirrors.complete(changer);
+      reconfiguration.amend(new LayoutChange.DropMirror(mirror.store(), mirror.host()));
+      Mirrors.forget(mirror::equals, reconfiguration.operator());
+      Mirrors.complete(reconfiguration);
       System.out.println(mirror.host() + " does not mirror " + mirror.store() + ".");
     }
   }

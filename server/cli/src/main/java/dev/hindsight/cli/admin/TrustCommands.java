@@ -27,13 +27,13 @@ final class TrustCommands {
     @Mixin SettingsOptions options = new SettingsOptions();
 
     @Override
-    void change(Changer changer) throws IOException {
-      LocalCluster cluster = changer.cluster();
+    void change(Reconfiguration reconfiguration) throws IOException {
+      LocalCluster cluster = reconfiguration.cluster();
       options.checkStores(cluster);
       Settings former = cluster.config().settings();
       // This also refuses bad options before any is published.
       boolean needRestart = options.needRestart(former);
-      cluster.reconfigure(present -> options.publishedOver(present, changer));
+      cluster.reconfigure(present -> options.publishedOver(present, reconfiguration));
       Settings next = cluster.config().settings();
       System.out.println("Every gateway follows these origins, addresses, proxies and sign-on.");
       if (!next.balancers().equals(former.balancers()) && !cluster.isLocal()) {
@@ -51,8 +51,8 @@ final class TrustCommands {
     List<String> names = List.of();
 
     @Override
-    void change(Changer changer) throws IOException {
-      LocalCluster cluster = changer.cluster();
+    void change(Reconfiguration reconfiguration) throws IOException {
+      LocalCluster cluster = reconfiguration.cluster();
       Usage.require(!cluster.isLocal(), "a local cluster has no certificates");
       renew(cluster, names.isEmpty() ? cluster.names() : names);
     }

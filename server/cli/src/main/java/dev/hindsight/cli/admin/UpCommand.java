@@ -58,9 +58,9 @@ final class UpCommand implements Callable<Integer> {
           ready -> progress.show(() -> "Starting: " + ready + " of " + count + " nodes are ready"));
     }
     if (!isNew && (settings.policy.isGiven() || settings.noCopy != null)) {
-      try (Changer changer = new Changer(cluster)) {
-        cluster.reconfigure(present -> settings.publishedOver(present, changer));
-        changer.operator().audit(ChangeCommand.lineOf(requireNonNull(spec)), "OK");
+      try (Reconfiguration reconfiguration = new Reconfiguration(cluster)) {
+        cluster.reconfigure(present -> settings.publishedOver(present, reconfiguration));
+        reconfiguration.operator().audit(ChangeCommand.lineOf(requireNonNull(spec)), "OK");
       }
     }
     System.out.printf(

@@ -37,11 +37,11 @@ final class UpgradeCommand extends ChangeCommand {
   }
 
   @Override
-  void change(Changer changer) {
+  void change(Reconfiguration reconfiguration) {
     Usage.require(finish || without.isEmpty(), "--without goes with --finish");
-    without.forEach(changer.cluster().config()::node);
-    AdminClient operator = changer.operator();
-    List<String> nodes = changer.cluster().names();
+    without.forEach(reconfiguration.cluster().config()::node);
+    AdminClient operator = reconfiguration.operator();
+    List<String> nodes = reconfiguration.cluster().names();
     Map<String, Release> releases = operator.releases(nodes);
     print(nodes, releases);
 

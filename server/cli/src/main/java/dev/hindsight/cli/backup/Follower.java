@@ -4,9 +4,9 @@ import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Progress;
 import dev.hindsight.cli.client.Transfers;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.time.Duration;
@@ -81,10 +81,10 @@ final class Follower {
     }
     long baseBytes = Uncheck.get(folder::bytesOfNextBase);
     if (stall == null || stall.version != heldVersion || stall.baseBytes != baseBytes) {
-      stall = new Stall(heldVersion, baseBytes, Clock.nanos());
+      stall = new Stall(heldVersion, baseBytes, ScaledTime.nanos());
     }
     return !Set.of(401, 403).contains(code.httpStatus())
-        && Clock.nanos() - stall.sinceNanos < PATIENCE.toNanos();
+        && ScaledTime.nanos() - stall.sinceNanos < PATIENCE.toNanos();
   }
 
   /** The newest chain. One store's would leave the others behind, or empty them. */

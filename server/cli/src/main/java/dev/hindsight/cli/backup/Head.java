@@ -1,7 +1,7 @@
 package dev.hindsight.cli.backup;
 
 import dev.hindsight.catalog.Ancestry;
-import dev.hindsight.catalog.History;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.SealedFile;
 import java.io.IOException;
@@ -52,11 +52,11 @@ record Head(
 
   /** Whether the cluster's history leads through a version of an era. */
   boolean includes(long era, long version) {
-    return new History(
+    return new Timeline(
             Ancestry.FIRST,
             new TreeMap<>(eras)
                 .entrySet().stream()
-                    .map(each -> new History.Era(each.getKey(), each.getValue(), 0, 0))
+                    .map(each -> new Timeline.Era(each.getKey(), each.getValue(), 0, 0))
                     .toList())
         .includes(era, version);
   }

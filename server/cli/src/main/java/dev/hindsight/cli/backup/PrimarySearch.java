@@ -3,8 +3,8 @@ package dev.hindsight.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Transfers;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -80,7 +80,7 @@ record PrimarySearch(long era) {
   }
 
   private static JsonNode listing(GatewayClient client, Duration patience) throws IOException {
-    long endNanos = System.nanoTime() + Clock.realNanos(patience);
+    long endNanos = System.nanoTime() + ScaledTime.realNanos(patience);
     while (true) {
       try {
         return client.json(client.request("/stores"));
@@ -88,7 +88,7 @@ record PrimarySearch(long era) {
         if (!Transfers.mayPass(failure) || System.nanoTime() - endNanos >= 0) {
           throw failure;
         }
-        Fiber.sleepNanos(Clock.realNanos(PAUSE));
+        Fiber.sleepNanos(ScaledTime.realNanos(PAUSE));
       }
     }
   }

@@ -5,9 +5,9 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
-import dev.hindsight.core.Sightings;
+import dev.hindsight.core.Doorkeeper;
 import dev.hindsight.query.HotReads;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +32,7 @@ public final class Demands {
           .executor(Runnable::run)
           .build();
 
-  private final Sightings sightings = new Sightings();
+  private final Doorkeeper doorkeeper = new Doorkeeper();
   private final List<CopyScope> oneOffs = new ArrayList<>();
   private long oneOffCount;
   private volatile boolean nearlyFull;
@@ -55,11 +55,11 @@ public final class Demands {
       entry.demand.update(catalog);
       return entry.demand;
     }
-    Outline outline = Outline.of(shape);
-    boolean recurs = sightings.again(key.hashCode());
-    ShapeDemand demand = new ShapeDemand(outline, stores, catalog, recurs);
+    QueryBlocks blocks = QueryBlocks.of(shape);
+    boolean recurs = doorkeeper.again(key.hashCode());
+    ShapeDemand demand = new ShapeDemand(blocks, stores, catalog, recurs);
     if (recurs) {
-      entries.put(key, new Entry(demand, 4 + outline.items()));
+      entries.put(key, new Entry(demand, 4 + blocks.items()));
     }
     return demand;
   }

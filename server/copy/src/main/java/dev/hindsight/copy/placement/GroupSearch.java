@@ -30,7 +30,7 @@ final class GroupSearch {
 
   private final GroupCosts workload;
   private final Pieces pieces;
-  private final Seating seating;
+  private final GroupAssignment groupAssignment;
   private final List<Group> present;
   private final double rebuildSaving;
 
@@ -39,10 +39,14 @@ final class GroupSearch {
    *
    * @param rebuildSaving the share of a query's cost that would be worth all gateways' copies
    */
-  GroupSearch(GroupCosts workload, Seating seating, List<Group> present, double rebuildSaving) {
+  GroupSearch(
+      GroupCosts workload,
+      GroupAssignment groupAssignment,
+      List<Group> present,
+      double rebuildSaving) {
     this.rebuildSaving = rebuildSaving;
     this.workload = workload;
-    this.seating = seating;
+    this.groupAssignment = groupAssignment;
     this.present = present;
     pieces = workload.pieces;
   }
@@ -77,7 +81,7 @@ final class GroupSearch {
    */
   List<Group> best(List<CopyScope> sound, long roomBytes) {
     Packer packer = new Packer(workload, roomBytes);
-    int mostGroups = Math.min(MOST_GROUPS, seating.mostGroups());
+    int mostGroups = Math.min(MOST_GROUPS, groupAssignment.mostGroups());
     List<CopyScope> ranked = byUse(sound);
     List<Sketch> sketches = new ArrayList<>();
     for (int count :
@@ -97,7 +101,7 @@ final class GroupSearch {
     }
     Sketch best = sketches.stream().min(Comparator.comparingDouble(Sketch::cost)).orElseThrow();
     List<List<String>> holders =
-        seating.seat(best.seats, best.scopes.stream().map(this::incumbents).toList());
+        groupAssignment.seat(best.seats, best.scopes.stream().map(this::incumbents).toList());
     GroupCosts.Split split = split(best.scopes);
     return IntStream.range(0, holders.size())
         .mapToObj(
@@ -139,7 +143,7 @@ final class GroupSearch {
 
   private Sketch sketch(List<CopyScope> scopes) {
     GroupCosts.Split split = split(scopes);
-    int[] seats = seating.seats(split, scopes.size());
+    int[] seats = groupAssignment.seats(split, scopes.size());
     return new Sketch(scopes, seats, withChange(split.cost(seats), scopes, seats));
   }
 
@@ -149,7 +153,7 @@ final class GroupSearch {
             .map(at -> Math.min(seats[at], incumbents(scopes.get(at)).size()))
             .sum();
     int losing = IntStream.of(seatsOf(present)).sum() - staying;
-    return cost * (1 + LEAST_SAVING + rebuildSaving * losing / seating.gateways().size());
+    return cost * (1 + LEAST_SAVING + rebuildSaving * losing / groupAssignment.gateways().size());
   }
 
   private List<String> incumbents(CopyScope scope) {

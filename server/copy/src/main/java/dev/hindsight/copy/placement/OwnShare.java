@@ -3,7 +3,7 @@ package dev.hindsight.copy.placement;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.Sizes;
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import java.time.Duration;
 import java.util.function.Predicate;
 
@@ -26,11 +26,11 @@ final class OwnShare {
   }
 
   synchronized CopyScope scope(Catalog catalog, Sizes sizes, Predicate<CopyScope> allowed) {
-    if (demands.nanosUndrained() < Clock.realNanos(SILENCE)) {
+    if (demands.nanosUndrained() < ScaledTime.realNanos(SILENCE)) {
       return CopyScope.NOTHING;
     }
     if (scope.equals(CopyScope.NOTHING)
-        || Clock.nanos() - chosenNanos > HELD.toNanos()
+        || ScaledTime.nanos() - chosenNanos > HELD.toNanos()
         || sizes.bytes(catalog, scope) > limitBytes) {
       scope = CopyScope.NOTHING;
       for (CopyScope needs : demands.busiest(MOST_SHAPES)) {
@@ -39,7 +39,7 @@ final class OwnShare {
           scope = wider;
         }
       }
-      chosenNanos = Clock.nanos();
+      chosenNanos = ScaledTime.nanos();
     }
     return scope;
   }

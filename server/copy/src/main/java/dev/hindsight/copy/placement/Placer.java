@@ -126,14 +126,14 @@ final class Placer {
             .min()
             .orElseThrow();
     Pieces pieces = calibration.pieces(catalog, copiedStores, realBytes(present, catalog, limit));
-    Seating seating = new Seating(cramped, zones);
+    GroupAssignment groupAssignment = new GroupAssignment(cramped, zones);
     List<Group> seated = present.wanted().stream().map(group -> only(cramped, group)).toList();
     List<CopyScope> sound =
         seated.stream()
             .map(Group::scope)
             .filter(scope -> pieces.mayCopy(scope) && fits(scope, pieces, catalog, limit))
             .toList();
-    String fault = fault(seated, sound, seating);
+    String fault = fault(seated, sound, groupAssignment);
 
     NeedCounts latest = fresh;
     fresh = new NeedCounts();
@@ -145,11 +145,11 @@ final class Placer {
                 ? REBUILD_SAVING_WHILE_BUILDING
                 : 0);
     GroupSearch trial =
-        new GroupSearch(new GroupCosts(latest, pieces), seating, seated, rebuildSaving);
+        new GroupSearch(new GroupCosts(latest, pieces), groupAssignment, seated, rebuildSaving);
     wins = proposal != null && trial.isWorthChangingTo(proposal) ? wins + 1 : 0;
     remember(latest);
     GroupSearch search =
-        new GroupSearch(new GroupCosts(history, pieces), seating, seated, rebuildSaving);
+        new GroupSearch(new GroupCosts(history, pieces), groupAssignment, seated, rebuildSaving);
     if (fault != null || isSearchDue(search)) {
       List<Group> best = search.best(sound, (long) (headroom.filled() * limit));
       proposal = search.isWorthChangingTo(best) ? best : null;
@@ -252,15 +252,15 @@ final class Placer {
 
   /** Why the present groups cannot stay as they are, whatever the queries. */
   private static @Nullable String fault(
-      List<Group> seated, List<CopyScope> sound, Seating seating) {
+      List<Group> seated, List<CopyScope> sound, GroupAssignment groupAssignment) {
     if (sound.size() < seated.size()) {
       return "a group no longer fitted";
     }
-    if (!seated.stream().allMatch(group -> seating.isSafe(group.holders()))) {
+    if (!seated.stream().allMatch(group -> groupAssignment.isSafe(group.holders()))) {
       return "a group had too few holders";
     }
     int holders = seated.stream().mapToInt(group -> group.holders().size()).sum();
-    return holders > 0 && holders < seating.gateways().size() ? "a gateway joined" : null;
+    return holders > 0 && holders < groupAssignment.gateways().size() ? "a gateway joined" : null;
   }
 
   private void remember(NeedCounts latest) {

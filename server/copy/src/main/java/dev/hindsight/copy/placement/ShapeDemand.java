@@ -6,8 +6,8 @@ import dev.hindsight.catalog.Summary;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.query.plan.Outline;
 import dev.hindsight.query.plan.Pattern;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Sources;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,17 +29,17 @@ public final class ShapeDemand {
   /** Of its queries, those that a planner has been told of. */
   long reported;
 
-  private final Outline outline;
+  private final QueryBlocks blocks;
   private final long stores;
   private final boolean callsService;
   private volatile Needs needs;
   private volatile @Nullable Covered covered;
   private volatile @Nullable Holding holding;
 
-  ShapeDemand(Outline outline, long stores, Catalog catalog, boolean recurs) {
+  ShapeDemand(QueryBlocks blocks, long stores, Catalog catalog, boolean recurs) {
     this.recurs = recurs;
-    this.outline = outline;
-    callsService = outline.callsService();
+    this.blocks = blocks;
+    callsService = blocks.callsService();
     this.stores = stores;
     needs = find(catalog);
   }
@@ -55,11 +55,11 @@ public final class ShapeDemand {
   }
 
   private Needs find(Catalog catalog) {
-    Sources sources = new Sources(outline, catalog, stores, true);
+    Sources sources = new Sources(blocks, catalog, stores, true);
     Map<Term, Long> named = new HashMap<>();
     long wholeStores = 0;
-    for (int item = 0; item < outline.items(); item++) {
-      Pattern pattern = outline.pattern(item);
+    for (int item = 0; item < blocks.items(); item++) {
+      Pattern pattern = blocks.pattern(item);
       if (pattern != null && sources.of(item) != 0) {
         Term predicate = pattern.fixedPredicate();
         if (predicate == null) {
@@ -71,7 +71,7 @@ public final class ShapeDemand {
     }
     CopyScope scope = new CopyScope(0, Map.copyOf(named));
     // A path has patterns over all predicates that it seldom runs.
-    if (wholeStores != 0 && !new Sources(outline, catalog, stores, true, scope).isAllLocal()) {
+    if (wholeStores != 0 && !new Sources(blocks, catalog, stores, true, scope).isAllLocal()) {
       scope = new CopyScope(wholeStores, scope.predicates());
     }
     return new Needs(catalog.summary(), catalog.layout(), scope);

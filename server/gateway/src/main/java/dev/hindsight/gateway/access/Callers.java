@@ -8,7 +8,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.gateway.access.Standings.Standing;
+import dev.hindsight.gateway.access.TokenCache.Standing;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.RootHashes;
@@ -35,7 +35,7 @@ public final class Callers {
   private final Users users;
   private final KeySalts salts;
   private final PendingRevocations pending;
-  private final Standings standings = new Standings();
+  private final TokenCache tokenCache = new TokenCache();
   private final @Nullable RootToken root;
 
   /**
@@ -161,7 +161,7 @@ public final class Callers {
   }
 
   private @Nullable Standing standingOf(String hash, Catalog catalog) {
-    Map<String, Standing> known = standings.at(catalog);
+    Map<String, Standing> known = tokenCache.at(catalog);
     Standing standing = known.get(hash);
     Token token = standing == null ? tokens.find(hash, catalog) : null;
     if (token != null) {
@@ -223,7 +223,7 @@ public final class Callers {
       requireNonNull(root).require(catalog);
       standing = new Standing(null, EVERYTHING);
       if (root.isNoted(catalog)) {
-        standings.at(catalog).put(caller.identity(), standing);
+        tokenCache.at(catalog).put(caller.identity(), standing);
       }
     }
     if (standing == null) {

@@ -61,7 +61,7 @@ public final class KeySalts {
   public static List<String> shownTo(Rights rights, Catalog catalog) {
     String ofRoot = line(Grant.ROOT.name(), "");
     String own = line(rights.name(), "");
-    return Fiber.inOneGo(
+    return Fiber.offload(
         catalog.settings().size(),
         () ->
             catalog.settings().entrySet().stream()
@@ -87,7 +87,7 @@ public final class KeySalts {
     }
     List<String> lines = new ArrayList<>();
     tokens.earlier(catalog).forEach((hash, name) -> lines.add(line(name, hash)));
-    boolean upgraded = catalog.history().eras().stream().limit(1).anyMatch(era -> era.after() > 0);
+    boolean upgraded = catalog.timeline().eras().stream().limit(1).anyMatch(era -> era.after() > 0);
     if (upgraded && rootHash != null && of(Grant.ROOT.name(), catalog).isEmpty()) {
       Stream.of(Stream.of(rootHash), RootHashes.inForce(catalog), RootHashes.revoked(catalog))
           .flatMap(hashes -> hashes)

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The revocations that the ledger has yet to record, as while most stores are down. The gateway
  * refuses their tokens, and keeps them on disk and offers them to the ledger until it has them.
- * {@link AccessNews} spreads them. For any thread; methods that change them block.
+ * {@link AccessChangeFeed} spreads them. For any thread; methods that change them block.
  */
 public final class PendingRevocations {
   private static final Logger LOG = LoggerFactory.getLogger(PendingRevocations.class);

@@ -203,7 +203,7 @@ public final class Tokens {
   /** Whether another token of this name has been stored since a snapshot. */
   private boolean hasNamesake(String own, String name, Catalog since) {
     Catalog now = Fiber.await(ledger.snapshot());
-    return Fiber.inOneGo(
+    return Fiber.offload(
         now.settings().size(),
         () ->
             now.settings().keySet().stream()

@@ -1,6 +1,6 @@
 package dev.hindsight.gateway.admission;
 
-import dev.hindsight.core.Tries;
+import dev.hindsight.core.AttemptBudget;
 import dev.hindsight.wire.CpuAccount;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -18,7 +18,7 @@ public final class Client extends CpuAccount {
   volatile @Nullable String lastRefusal;
 
   /** How often it may run a query as a light one, though the shape has lately been slow. */
-  final Tries tries = new Tries(1);
+  final AttemptBudget attemptBudget = new AttemptBudget(1);
 
   /** Its queries in hand that turned out heavy with no warning. */
   final AtomicInteger surprises = new AtomicInteger();

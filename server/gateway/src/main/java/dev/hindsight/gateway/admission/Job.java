@@ -5,9 +5,9 @@ import dev.hindsight.core.Refusal;
 import dev.hindsight.gateway.admission.Admission.Kind;
 import dev.hindsight.gateway.admission.Permits.Permit;
 import dev.hindsight.query.Congestion;
+import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.RunQueue;
-import dev.hindsight.wire.Share;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -31,7 +31,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   protected final Admission admission;
   private final Waits waits = new Waits(this::queuedNanos);
   private final LoopResources resources;
-  private final Seat seat;
+  private final ClientQueues clientQueues;
   private final QueryRuns runs;
 
   /** Null until it has entered, and once it has ended. */
@@ -54,9 +54,9 @@ public abstract class Job implements Congestion, AutoCloseable {
       Admission admission, EventExecutor loop, Object key, Supplier<String> name, double cores) {
     this.admission = admission;
     resources = admission.on(loop);
-    seat = resources.seat(key, name);
-    seat.client().limitTo(cores);
-    runs = new QueryRuns(this, resources, seat.client(), waits);
+    clientQueues = resources.seat(key, name);
+    clientQueues.client().limitTo(cores);
+    runs = new QueryRuns(this, resources, clientQueues.client(), waits);
   }
 
   /** Whether it is young enough for a quick refusal. */
@@ -96,7 +96,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     Fiber.join(shareOf(as));
     shareOf(as).admitted(System.nanoTime());
     Fiber.endWithin(leftNanos);
-    seat.client().requests.increment();
+    clientQueues.client().requests.increment();
     kind = as;
     resources.count(as, false, 1);
     placed.run();
@@ -105,8 +105,8 @@ public abstract class Job implements Congestion, AutoCloseable {
     setWaiting(false);
   }
 
-  private Share shareOf(Kind of) {
-    return of == Kind.WRITE || of == Kind.LOAD ? seat.writes() : seat.queries();
+  private ClientShare shareOf(Kind of) {
+    return of == Kind.WRITE || of == Kind.LOAD ? clientQueues.writes() : clientQueues.queries();
   }
 
   private void judge(Kind of, long leftNanos) {
@@ -119,8 +119,8 @@ public abstract class Job implements Congestion, AutoCloseable {
       resources.cpu.connectionWasIdle(idleNanos());
       resources.judge(shareOf(of), admission.snapshots().nanos(), leftNanos, now);
       if (of == Kind.WRITE) {
-        resources.judgeSlow(seat.writes(), leftNanos, now);
-        resources.commits.screen(seat.client(), leftNanos);
+        resources.judgeSlow(clientQueues.writes(), leftNanos, now);
+        resources.commits.screen(clientQueues.client(), leftNanos);
       }
     } catch (Refusal refusal) {
       // A client that has met its own limit says nothing of the gateway.
@@ -136,7 +136,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   /** Waits for a permit, or is refused. The caller gives it back. */
   public final Permit take(Permits of) {
     try {
-      return awaited(of.ask(seat.client(), leftNanos(), isRefusable()));
+      return awaited(of.ask(clientQueues.client(), leftNanos(), isRefusable()));
     } catch (Refusal refusal) {
       throw admission.snapshots().explain(refusal);
     }
@@ -144,7 +144,7 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   /** The same, but it is refused only once it can no longer end in time. */
   public final Permit takePatiently(Permits of) {
-    return awaited(of.ask(seat.client(), leftNanos(), false));
+    return awaited(of.ask(clientQueues.client(), leftNanos(), false));
   }
 
   /** Does some work with a permit. */
@@ -177,7 +177,10 @@ public abstract class Job implements Congestion, AutoCloseable {
       if (isRefusable()) {
         long now = System.nanoTime();
         resources.lag.judge(
-            new Gate.Outlook(0, 0, 0, lags.nanos(stores, now)), false, leftNanos(), now);
+            new LoadShedder.QueueEstimate(0, 0, 0, lags.nanos(stores, now)),
+            false,
+            leftNanos(),
+            now);
       }
       return take(resources.commits);
     } catch (Refusal refusal) {
@@ -226,9 +229,9 @@ public abstract class Job implements Congestion, AutoCloseable {
   protected final boolean isHeldUp() {
     long waitedNanos = waits.nanos();
     return waitedNanos > TELLING_WAIT_NANOS
-        && (2 * (seat.client().isLimited() ? waitedNanos - queuedNanos() : waitedNanos)
+        && (2 * (clientQueues.client().isLimited() ? waitedNanos - queuedNanos() : waitedNanos)
                 > allowedNanos - leftNanos()
-            || (!seat.client().isLimited() && runs.isKnownToFit()));
+            || (!clientQueues.client().isLimited() && runs.isKnownToFit()));
   }
 
   /** The refusal of one that is. */
@@ -312,8 +315,8 @@ public abstract class Job implements Congestion, AutoCloseable {
     Permits all = resources.store(store);
     Permit permit =
         own.hasAsked(store) || isAnswering()
-            ? all.overdraw(seat.client(), 1)
-            : all.ask(seat.client(), leftNanos(), isRefusable());
+            ? all.overdraw(clientQueues.client(), 1)
+            : all.ask(clientQueues.client(), leftNanos(), isRefusable());
     boolean queues = !permit.granted().isDone();
     if (queues) {
       try {
@@ -379,17 +382,17 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   /** Infinite if its client has no limit. */
   public final double cores() {
-    return seat.client().cores();
+    return clientQueues.client().cores();
   }
 
   public final String clientName() {
-    return seat.client().name;
+    return clientQueues.client().name;
   }
 
   /** Counts it among its client's refusals. */
   public final void wasRefused(String why) {
-    seat.client().lastRefusal = why;
-    seat.client().refusals.increment();
+    clientQueues.client().lastRefusal = why;
+    clientQueues.client().refusals.increment();
   }
 
   @Override

@@ -1,9 +1,9 @@
 package dev.hindsight.gateway.admission;
 
 import dev.hindsight.gateway.admission.Permits.Capacity;
+import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.LoopBacklog;
 import dev.hindsight.wire.RunQueue;
-import dev.hindsight.wire.Share;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -32,9 +32,11 @@ final class LoopResources {
   static final Capacity COMMITS = new Capacity(8, 96, 4096, 0, 4096, SECOND, Admission.WAIT_SHARE);
 
   final EventExecutor loop;
-  final Gate cpu = new Gate("requests", "the ledger is too far behind", Admission.WAIT_SHARE, true);
-  private final Gate slow = new Gate("slow requests", Admission.WAIT_SHARE, true);
-  final Gate lag = new Gate("writes to the same store", 2 * Admission.WAIT_SHARE, false);
+  final LoadShedder cpu =
+      new LoadShedder("requests", "the ledger is too far behind", Admission.WAIT_SHARE, true);
+  private final LoadShedder slow = new LoadShedder("slow requests", Admission.WAIT_SHARE, true);
+  final LoadShedder lag =
+      new LoadShedder("writes to the same store", 2 * Admission.WAIT_SHARE, false);
   final RefusalSpacing spacing = new RefusalSpacing(System.nanoTime());
   final Permits heavy;
   final Permits commits;
@@ -46,7 +48,7 @@ final class LoopResources {
   private final Clients clients;
   private final Permits.Clock clock;
   private final Map<String, Permits> stores = new HashMap<>();
-  private final LinkedHashMap<Object, Seat> seats = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Object, ClientQueues> seats = new LinkedHashMap<>(16, 0.75f, true);
 
   private int inHand;
 
@@ -58,16 +60,16 @@ final class LoopResources {
     commits = new Permits("writes", COMMITS, clock);
   }
 
-  Seat seat(Object key, Supplier<String> name) {
-    Seat seat = seats.get(key);
-    if (seat == null) {
-      seat = new Seat(clients.of(key, name.get()));
-      seats.put(key, seat);
+  ClientQueues seat(Object key, Supplier<String> name) {
+    ClientQueues clientQueues = seats.get(key);
+    if (clientQueues == null) {
+      clientQueues = new ClientQueues(clients.of(key, name.get()));
+      seats.put(key, clientQueues);
       if (seats.size() > MOST_CLIENTS) {
         seats.pollFirstEntry();
       }
     }
-    return seat;
+    return clientQueues;
   }
 
   Permits store(String name) {
@@ -76,17 +78,17 @@ final class LoopResources {
   }
 
   /** Refuses a request that would wait too long for the loop's light work and its snapshot. */
-  void judge(Share share, long snapshotNanos, long leftNanos, long now) {
+  void judge(ClientShare share, long snapshotNanos, long leftNanos, long now) {
     cpu.judge(outlook(RunQueue.of(loop).light(), share, snapshotNanos, now), false, leftNanos, now);
   }
 
   /** The same for one that was read too late for a quick refusal. */
-  void judgeOld(Share share, long leftNanos, long now) {
+  void judgeOld(ClientShare share, long leftNanos, long now) {
     cpu.judgeOld(outlook(RunQueue.of(loop).light(), share, 0, now), leftNanos);
   }
 
   /** Refuses a request that is not light, and would wait too long behind others that are not. */
-  void judgeSlow(Share share, long leftNanos, long now) {
+  void judgeSlow(ClientShare share, long leftNanos, long now) {
     LoopBacklog backlog = RunQueue.of(loop).slow();
     // However few they are, since light work may starve them.
     boolean starved =
@@ -99,8 +101,9 @@ final class LoopResources {
         now);
   }
 
-  private static Gate.Outlook outlook(LoopBacklog of, Share share, long delayNanos, long now) {
-    return new Gate.Outlook(
+  private static LoadShedder.QueueEstimate outlook(
+      LoopBacklog of, ClientShare share, long delayNanos, long now) {
+    return new LoadShedder.QueueEstimate(
         of.count(), of.nanos(now), of.aheadOf(share), of.waitNanos(share, now), delayNanos);
   }
 

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The permits to use one resource, and the fair queue of those who wait for one. Clients take
- * turns. A request is judged by the {@link Gate} as it comes. While it waits it is refused only if
- * it can no longer end in time. For any thread.
+ * turns. A request is judged by the {@link LoadShedder} as it comes. While it waits it is refused
+ * only if it can no longer end in time. For any thread.
  */
 public final class Permits {
   /** Time, so that a simulation can stand in for it. */
@@ -180,7 +180,7 @@ public final class Permits {
 
   private final Capacity capacity;
   private final Clock clock;
-  private final Gate gate;
+  private final LoadShedder shedder;
   private final Map<Object, Line> lines = new HashMap<>();
   private final ArrayDeque<Line> turns = new ArrayDeque<>();
   private final LinkedHashSet<Permit> held = new LinkedHashSet<>();
@@ -200,7 +200,7 @@ public final class Permits {
   public Permits(String what, Capacity capacity, Clock clock) {
     this.capacity = capacity;
     this.clock = clock;
-    gate = new Gate(what, capacity.waitShare, capacity.isBrief());
+    shedder = new LoadShedder(what, capacity.waitShare, capacity.isBrief());
     permits = capacity.least;
   }
 
@@ -259,7 +259,7 @@ public final class Permits {
   private void screen(Object client, long leftNanos, long now) {
     Line line = lines.get(client);
     if (isFreeFor(line)) {
-      gate.judge(Gate.Outlook.ofDelay(0), false, Long.MAX_VALUE, now);
+      shedder.judge(LoadShedder.QueueEstimate.ofDelay(0), false, Long.MAX_VALUE, now);
     } else {
       // Holders that have all outlasted the last few say more than those.
       long youngestNanos = held.isEmpty() ? 0 : now - held.getLast().sinceNanos;
@@ -283,8 +283,8 @@ public final class Permits {
     int ownWaiting = line == null ? 0 : line.waiting.size();
     long ownWork = itsWork + (line == null ? 0 : line.work);
     long inHand = capacity.isBrief() ? held.size() : 0;
-    gate.judge(
-        new Gate.Outlook(
+    shedder.judge(
+        new LoadShedder.QueueEstimate(
             waiting + held.size(),
             (long) ((double) (work - inHand) * nanosPerWork),
             (int) Math.min(waiting, (ownWaiting + 1L) * turns.size()),
@@ -419,11 +419,11 @@ public final class Permits {
     if (!reviewDue && waiting > 0) {
       reviewDue = true;
       clock.after(
-          Gate.REVIEW_NANOS,
+          LoadShedder.REVIEW_NANOS,
           () -> {
             endLeases();
             grantWaiting();
-            takeHopeless().forEach(permit -> permit.granted.completeExceptionally(gate.refusal));
+            takeHopeless().forEach(permit -> permit.granted.completeExceptionally(shedder.refusal));
           });
     }
   }
@@ -446,7 +446,7 @@ public final class Permits {
         workBehind -= permit.work;
         double first = fairWork(work - workBehind, line.work - workBehind, lines.size());
         long waitedNanos = now - permit.sinceNanos;
-        if (Gate.isHopeless(
+        if (LoadShedder.isHopeless(
             MARGIN * first * nanosPerWork, waitedNanos, permit.allowedNanos - waitedNanos)) {
           end(permit, false);
           hopeless.add(permit);

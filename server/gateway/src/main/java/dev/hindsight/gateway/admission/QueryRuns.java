@@ -123,7 +123,7 @@ public final class QueryRuns {
     long leftNanos = job.leftNanos();
     if (!job.isAnswering()
         && job.isHeldUp()
-        && Gate.isHopeless(
+        && LoadShedder.isHopeless(
             meter.leastTimeNanos(permit, usedNanos, speed),
             job.allowedNanos() - leftNanos,
             leftNanos)) {

@@ -100,7 +100,7 @@ final class ShapeCosts {
     }
 
     private boolean mayTry() {
-      tried = tried || client.tries.tryTake();
+      tried = tried || client.attemptBudget.tryTake();
       return tried;
     }
 
@@ -198,7 +198,7 @@ final class ShapeCosts {
         client.surprises.decrementAndGet();
       }
       if (tried && finished && !heavy) {
-        client.tries.giveBack();
+        client.attemptBudget.giveBack();
       }
     }
 

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates, as a load or an update that reads arrives, the time of the commits that it may need,
- * and has a {@link Gate} judge that. An update learns that it has lost only at the end of a commit,
- * which is too late for a refusal.
+ * and has a {@link LoadShedder} judge that. An update learns that it has lost only at the end of a
+ * commit, which is too late for a refusal.
  *
  * <p>Of updates that read the same data, one wins in each round. So all that are let in finish, if
  * they are few and no more join them. Rivals on this gateway are counted. Those on others show in
@@ -58,8 +58,8 @@ public final class WriteGate {
     }
   }
 
-  private final Gate commits = new Gate("writes", "commits are too slow", 1, false);
-  private final Gate updates = new Gate("updates of the same data", 1, false);
+  private final LoadShedder commits = new LoadShedder("writes", "commits are too slow", 1, false);
+  private final LoadShedder updates = new LoadShedder("updates of the same data", 1, false);
   private final CommitDelay delay = new CommitDelay();
   private final Map<Object, Reads> admitted = new ConcurrentHashMap<>();
 
@@ -119,13 +119,13 @@ public final class WriteGate {
       Set<Region> regions, long stores, boolean strained, long timeoutNanos, long now) {
     long commitNanos = delay.nanos(now);
     long ownNanos = strained ? COMMITS_UNDER_STRAIN * commitNanos : 0;
-    commits.judge(Gate.Outlook.ofDelay(ownNanos), false, timeoutNanos, now);
+    commits.judge(LoadShedder.QueueEstimate.ofDelay(ownNanos), false, timeoutNanos, now);
     if (!regions.isEmpty()) {
       Reads reads = new Reads(regions, stores);
       long nanos =
           ownNanos + rivalsNanos(reads, strained, commitNanos, timeoutNanos - ownNanos, now);
       nanos = isQueueLong(reads, timeoutNanos, now) ? Long.MAX_VALUE : nanos;
-      updates.judge(Gate.Outlook.ofDelay(nanos), false, timeoutNanos, now);
+      updates.judge(LoadShedder.QueueEstimate.ofDelay(nanos), false, timeoutNanos, now);
     }
   }
 

@@ -73,7 +73,7 @@ public final class AuditLog implements AutoCloseable {
     CompletableFuture<Void> done = enqueue(lineOf(fields));
     if (!stuck) {
       Runnable cancel =
-          Timers.SYSTEM.after(
+          Timers.SYSTEM.afterMillis(
               PATIENCE.toMillis(),
               () -> {
                 if (!done.isDone()) {

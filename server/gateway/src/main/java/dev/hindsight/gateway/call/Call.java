@@ -298,12 +298,12 @@ public final class Call implements AutoCloseable {
   }
 
   /**
-   * Does the call's work, which may begin again: see {@link FreshStarts}. What one try has parsed
+   * Does the call's work, which may begin again: see {@link MemoryRetry}. What one try has parsed
    * is no longer charged after it, so the work must not keep that.
    */
   public <T> T carryThrough(Supplier<T> work) {
     Runnable forgetParsed = parser.mark();
-    return new FreshStarts(
+    return new MemoryRetry(
             exchange,
             job,
             backend.admission().memory(),

@@ -3,9 +3,9 @@ package dev.hindsight.gateway.call;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Standby;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.ledger.LedgerClient;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +39,7 @@ public final class HandoverLease {
   /** Renews a retired primary's lease by a snapshot that was asked for after the given time. */
   void renew(Catalog snapshot, long askedNanos) {
     if (Standby.isRetired(snapshot) && !Standby.hasHandedOver(snapshot)) {
-      endNanos = askedNanos + Clock.realNanos(TERM);
+      endNanos = askedNanos + ScaledTime.realNanos(TERM);
     }
   }
 
@@ -59,7 +59,7 @@ public final class HandoverLease {
     if (expiry == null) {
       expiry =
           new CompletableFuture<Boolean>()
-              .completeOnTimeout(true, Clock.realNanos(WAIT), TimeUnit.NANOSECONDS);
+              .completeOnTimeout(true, ScaledTime.realNanos(WAIT), TimeUnit.NANOSECONDS);
       // If this fails, another gateway waits once and tries again.
       var _ = expiry.thenCompose(_ -> ledger.amend(new Change.Setting(SETTING, "")));
     }

@@ -1,8 +1,8 @@
 package dev.hindsight.gateway.call;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.Standby;
-import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -32,11 +32,12 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
           "this standby answers again once 'hindsight restore --follow' has refilled it");
     }
     long out = catalog.outages().stores();
-    long unrepaired = Strays.putOff(catalog);
+    long unrepaired = LegacyStrayGraphs.putOff(catalog);
     if ((out | unrepaired) != 0) {
       for (Pattern pattern : Pattern.allOf(query.shape())) {
         requireInService(catalog, stores(pattern, query, out));
-        Strays.requireNone(catalog, strayStores(pattern, query, unrepaired), query.stores());
+        LegacyStrayGraphs.requireNone(
+            catalog, strayStores(pattern, query, unrepaired), query.stores());
       }
     }
     return query;
@@ -69,7 +70,7 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
     return query.stores() & stores;
   }
 
-  /** Those of some stores whose {@link Strays} a pattern may match. */
+  /** Those of some stores whose {@link LegacyStrayGraphs} a pattern may match. */
   private static long strayStores(Pattern pattern, Query query, long among) {
     Catalog catalog = query.catalog();
     Term wanted = pattern.predicate(query.parameters());
@@ -80,7 +81,7 @@ public record OutageGate(QueryRunner next) implements QueryRunner {
         ? stores
         : stores
             & graphs.stream()
-                .mapToLong(each -> Strays.mayHold(catalog, each))
+                .mapToLong(each -> LegacyStrayGraphs.mayHold(catalog, each))
                 .reduce(0, (some, more) -> some | more);
   }
 }

@@ -1,7 +1,7 @@
 package dev.hindsight.gateway.call;
 
 import dev.hindsight.core.MemoryAccount;
-import dev.hindsight.core.Shortage;
+import dev.hindsight.core.OutOfRoom;
 import dev.hindsight.gateway.http.ClientShares;
 import dev.hindsight.gateway.http.Exchange;
 import java.util.concurrent.Future;
@@ -31,7 +31,7 @@ final class OutsideWaits implements AutoCloseable {
   private static final long LASTING_MILLIS = 2000;
 
   /** The client has too many requests that wait for the server. */
-  static final class Crowded extends Shortage {
+  static final class Crowded extends OutOfRoom {
     private final transient Route route;
 
     private Crowded(Route route) {

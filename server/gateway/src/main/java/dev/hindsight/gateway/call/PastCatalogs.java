@@ -62,7 +62,7 @@ public final class PastCatalogs implements CommitListener {
           ErrorCode.BAD_REQUEST,
           "there is no version %d; the newest is %d".formatted(version, now.version()));
     }
-    if (version < now.history().ancestry().firstVersion()
+    if (version < now.timeline().ancestry().firstVersion()
         || shardsOf(stores, now)
             .anyMatch(shard -> shard.isDropped() && now.lastCommit(shard.id()) > version)) {
       throw gone(version);

@@ -1,7 +1,7 @@
 package dev.hindsight.gateway.call;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -88,7 +88,7 @@ public final class RunningCalls {
 
   /** The snapshots that the calls of at least this age read. */
   List<Catalog> snapshotsReadFor(Duration least) {
-    long arrivedBy = System.nanoTime() - Clock.realNanos(least);
+    long arrivedBy = System.nanoTime() - ScaledTime.realNanos(least);
     return calls().stream()
         .filter(call -> call.exchange().arrivalNanos() - arrivedBy <= 0)
         .flatMap(call -> Stream.ofNullable(call.queries().queried()))

@@ -92,7 +92,7 @@ final class ChangeReplicas {
   private Shard placed(Catalog catalog, int shard) {
     Catalog latest = requireNonNullElse(ledger.latest(), catalog);
     boolean follows =
-        latest.history().name() == catalog.history().name()
+        latest.timeline().name() == catalog.timeline().name()
             && latest.version() > catalog.version()
             && !latest.layout().shard(shard).isDropped();
     return (follows ? latest : catalog).layout().shard(shard);

@@ -120,7 +120,7 @@ public final class ChangeStream {
     }
     Catalog catalog = call.catalog();
     String era = call.parameters().one("era");
-    if (era != null && !catalog.history().includes(version("era", era), since)) {
+    if (era != null && !catalog.timeline().includes(version("era", era), since)) {
       throw new HindsightException(
           ErrorCode.VERSION_GONE,
           "version %d of era %s is not in this cluster's history: it is another cluster, or has lost writes"
@@ -168,7 +168,7 @@ public final class ChangeStream {
         new PatchAnswer(
             exchange,
             range.through(),
-            range.catalog().history().era(),
+            range.catalog().timeline().era(),
             Standby.keysEnded(range.catalog()));
     List<ShardCursor> cursors = new ArrayList<>();
     try (MemoryAccount.Holding pages = exchange.memory().open()) {
@@ -186,7 +186,7 @@ public final class ChangeStream {
       for (long reached = range.since(); reached < range.through(); ) {
         CommitNotes notes =
             exchange.await(
-                ledger.notes(range.catalog().history().name(), reached, range.through()));
+                ledger.notes(range.catalog().timeline().name(), reached, range.through()));
         long bytes = Headers.bytesFor(notes);
         pages.add(bytes);
         merger.write(notes);

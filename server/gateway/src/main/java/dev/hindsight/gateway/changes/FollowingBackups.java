@@ -44,7 +44,7 @@ final class FollowingBackups {
       return;
     }
     ReplicaRequest note =
-        new ReplicaRequest.NoteBackup(range.catalog().history().name(), backup, range.since());
+        new ReplicaRequest.NoteBackup(range.catalog().timeline().name(), backup, range.since());
     for (Shard shard : range.catalog().layout().shards()) {
       if (!shard.retired() && range.covers(shard.store())) {
         for (String node : shard.nodes()) {

@@ -72,7 +72,7 @@ final class Headers {
             range.catalog().layout().liveStores().stream().mapToLong(Store::mask).sum(),
             range.readsAll() ? Rights.ALL : range.stores());
     long[] stores = KeyTable.storesOf(keys);
-    for (int key = 0; key < stores.length; key++, Fiber.breathe()) {
+    for (int key = 0; key < stores.length; key++, Fiber.maybeYield()) {
       if (stores[key] == 0 ? range.readsAll() : (stores[key] & range.stores()) != 0) {
         byte[] bare = KeyTable.select(keys, KeyTable.KEY_BYTES, IntStream.of(key));
         at(KeyTable.versionOf(bare))

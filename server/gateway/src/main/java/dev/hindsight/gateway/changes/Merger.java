@@ -52,7 +52,7 @@ final class Merger {
     Headers headers = new Headers(notes, range, namesClears);
     for (long version;
         (version = Math.min(headers.nextNoted(), nextCommit())) <= notes.through();
-        Fiber.breathe()) {
+        Fiber.maybeYield()) {
       List<ShardCursor> parts = new ArrayList<>(2);
       long stores = 0;
       while (nextCommit() == version) {

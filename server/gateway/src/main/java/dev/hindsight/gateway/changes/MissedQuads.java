@@ -54,7 +54,7 @@ final class MissedQuads {
       answer.header("unrecorded", Long.toString(lastUnknown));
     }
     UnplacedDeletes all =
-        Fiber.inOneGo(
+        Fiber.offload(
             parts.stream().mapToInt(part -> part.digests().length).sum(),
             () -> UnplacedDeletes.union(parts));
     answer.keepOnly(putBack ? all::isPutBack : all::cover);
@@ -80,7 +80,7 @@ final class MissedQuads {
         ? new UnplacedDeletes.Recalled(List.of(), span.through())
         : exchange.await(
             ledger.unplacedDeletes(
-                range.catalog().history().name(),
+                range.catalog().timeline().name(),
                 Long.numberOfTrailingZeros(range.stores()),
                 span.after(),
                 span.through()));

@@ -34,14 +34,14 @@ record Range(Catalog catalog, long since, long through, long stores, boolean rea
   /** Whether a catalog that is no older may show a write to its stores, or an error. */
   boolean mayHaveNewsIn(Catalog later) {
     return (stores == Rights.ALL && later.homes().hasGrownFrom(catalog.homes()))
-        || later.history().name() != catalog.history().name()
+        || later.timeline().name() != catalog.timeline().name()
         || later.layout().shards().stream()
             .anyMatch(shard -> covers(shard.store()) && later.lastCommit(shard.id()) > since);
   }
 
   /** Fails if the catalog alone shows that not all of them can be given. */
   Range checked() {
-    if (since < catalog.history().ancestry().firstVersion()) {
+    if (since < catalog.timeline().ancestry().firstVersion()) {
       throw gone("a forced start of the ledger has begun another history");
     }
     if (since > catalog.version()) {

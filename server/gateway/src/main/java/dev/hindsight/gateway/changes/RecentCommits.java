@@ -73,7 +73,7 @@ final class RecentCommits implements CommitListener {
   public synchronized void jumped(Catalog to) {
     commits.clear();
     bytes = 0;
-    history = to.history().name();
+    history = to.timeline().name();
     after = to.version();
     through = after;
   }
@@ -110,13 +110,13 @@ final class RecentCommits implements CommitListener {
           byShard.remove(shard);
         }
       }
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
     return byShard;
   }
 
   private synchronized @Nullable List<Heard> within(Range range) {
-    if (history != range.catalog().history().name()
+    if (history != range.catalog().timeline().name()
         || range.since() < after
         || range.through() > through) {
       return null;

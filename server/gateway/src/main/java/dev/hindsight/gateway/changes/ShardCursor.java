@@ -57,7 +57,7 @@ final class ShardCursor implements AutoCloseable {
       asked =
           ask(
               new ReplicaRequest.ReadChanges(
-                  catalog.history().name(),
+                  catalog.timeline().name(),
                   reached,
                   end,
                   catalog.lastCommit(shard.id()),
@@ -117,7 +117,7 @@ final class ShardCursor implements AutoCloseable {
     asked = askQuads(source, 0, 0);
     while (asked != null) {
       copyPage(asked, source, added, answer);
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
   }
 
@@ -144,7 +144,7 @@ final class ShardCursor implements AutoCloseable {
   private PendingPage askQuads(int source, long edition, long after) {
     return ask(
         new ReplicaRequest.ReadChangedQuads(
-            catalog.history().name(), head().version(), source, edition, after));
+            catalog.timeline().name(), head().version(), source, edition, after));
   }
 
   private PendingPage ask(ReplicaRequest request) {

@@ -3,8 +3,8 @@ package dev.hindsight.gateway.forward;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
-import dev.hindsight.core.Spares;
 import dev.hindsight.core.Terms;
+import dev.hindsight.core.ThreadLocalBuffers;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.ResultSink;
 import java.util.Arrays;
@@ -12,8 +12,8 @@ import java.util.Arrays;
 /** Passes on the rows that a {@link RowWriter} packed. It holds the terms of one batch. */
 final class RowReader implements Terms {
   private static final int MAX_SPARE_BYTES = 256 << 10;
-  private static final Spares<RowReader> SPARES =
-      new Spares<>(RowReader::new, spare -> spare.text.length <= MAX_SPARE_BYTES);
+  private static final ThreadLocalBuffers<RowReader> SPARES =
+      new ThreadLocalBuffers<>(RowReader::new, spare -> spare.text.length <= MAX_SPARE_BYTES);
 
   private final Slice rest = new Slice();
   private byte[] text = new byte[16 << 10];

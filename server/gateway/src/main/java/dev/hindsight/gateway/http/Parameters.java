@@ -45,7 +45,7 @@ public final class Parameters {
     byte[] field = new byte[SHORT_FIELD_BYTES];
     int length = 0;
     InputStream ended = new SequenceInputStream(form, new ByteArrayInputStream(new byte[] {'&'}));
-    for (int count; (count = ended.read(piece)) >= 0; Fiber.breathe()) {
+    for (int count; (count = ended.read(piece)) >= 0; Fiber.maybeYield()) {
       for (int at = 0; at < count; at++) {
         if (piece[at] == '&') {
           Parameters found = new Parameters();
@@ -165,7 +165,7 @@ public final class Parameters {
       action.accept(namesAndValues.get(at), namesAndValues.get(at + 1));
       // A usual request must not queue for its loop before admission has judged it.
       if (at >= 2 * USUAL_COUNT) {
-        Fiber.breathe();
+        Fiber.maybeYield();
       }
     }
   }

@@ -100,7 +100,7 @@ final class Spool implements AutoCloseable {
   /** A usual request must not queue for its loop before admission has judged it. */
   void breathe() {
     if (size > RequestText.SHORT_BYTES) {
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
   }
 

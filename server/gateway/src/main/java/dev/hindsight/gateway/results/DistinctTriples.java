@@ -100,7 +100,7 @@ final class DistinctTriples implements AutoCloseable {
 
   private static void breathe(long count) {
     if (count % TRIPLES_PER_BREATH == 0) {
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
   }
 

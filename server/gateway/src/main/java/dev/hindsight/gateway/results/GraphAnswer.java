@@ -56,7 +56,7 @@ public final class GraphAnswer extends Answer {
       terms.readAhead(columns, row, count);
       for (TemplateTriple triple : template) {
         if (++tried % TRIPLES_PER_BREATH == 0) {
-          Fiber.breathe();
+          Fiber.maybeYield();
         }
         if (fill(subject, triple.subject(), columns, row, terms)
             && fill(predicate, triple.predicate(), columns, row, terms)

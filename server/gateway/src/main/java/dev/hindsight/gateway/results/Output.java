@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Slice;
-import dev.hindsight.core.Spares;
+import dev.hindsight.core.ThreadLocalBuffers;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 
@@ -23,8 +23,8 @@ final class Output {
   /** Escapes make a piece up to six times as long. */
   private static final int PIECE_BYTES = 8 << 10;
 
-  static final Spares<Output> SPARES =
-      new Spares<>(
+  static final ThreadLocalBuffers<Output> SPARES =
+      new ThreadLocalBuffers<>(
           MOST_SPARES,
           Output::new,
           spare -> {
@@ -34,7 +34,7 @@ final class Output {
           });
 
   private byte[] bytes = new byte[FIRST_BYTES];
-  private final Passages passages = new Passages();
+  private final WrittenCells writtenCells = new WrittenCells();
   private int length;
   private IntConsumer betweenPieces = _ -> {};
 
@@ -74,14 +74,14 @@ final class Output {
   /** Notes that the text from a place on is a column's cell for an id. */
   void wrote(int column, int id, int start) {
     if (!cellIsLong) {
-      passages.note(column, id, start, length);
+      writtenCells.note(column, id, start, length);
     }
     cellIsLong = false;
   }
 
   /** Writes such a cell again, if it is remembered. */
   boolean repeat(int column, int id) {
-    long passage = passages.find(column, id);
+    long passage = writtenCells.find(column, id);
     if (passage != 0) {
       put(bytes, (int) (passage >>> Integer.SIZE), (int) passage);
     }
@@ -90,7 +90,7 @@ final class Output {
 
   /** For when ids may have come to mean other terms. */
   void forgetIds() {
-    passages.forget();
+    writtenCells.forget();
   }
 
   Output put(char ascii) {

@@ -8,7 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
-import dev.hindsight.gateway.access.AccessNews;
+import dev.hindsight.gateway.access.AccessChangeFeed;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.TokenOrder;
 import dev.hindsight.gateway.access.Tokens;
@@ -34,7 +34,7 @@ import java.util.function.Supplier;
  * @param news tells the other gateways of a revocation
  */
 record AdminRoutes(
-    Learner learner, ClusterShapes anywhere, AccessNews news, ConcealedNames predicateNames) {
+    Learner learner, ClusterShapes anywhere, AccessChangeFeed news, ConcealedNames predicateNames) {
   private static final long USUAL_SEARCH_MILLIS = 30_000;
   private static final int MAX_PREDICATES = 1000;
 
@@ -94,7 +94,7 @@ record AdminRoutes(
       if (rights.canRead(store.id())) {
         Set<Term> all = catalog.summary().predicates();
         List<Term> own =
-            Fiber.inOneGo(
+            Fiber.offload(
                 all.size(),
                 () ->
                     all.stream()
@@ -102,7 +102,7 @@ record AdminRoutes(
                         .toList());
         Map<Term, Term> names = predicateNames.find(own, store, call);
         byStore.put(
-            store.name(), Fiber.inOneGo(own.size(), () -> busiest(own, names, store, catalog)));
+            store.name(), Fiber.offload(own.size(), () -> busiest(own, names, store, catalog)));
       }
     }
     call.exchange().response().json(200, Map.of("stores", byStore));

@@ -59,14 +59,14 @@ final class ConcealedNames {
     Search last = byStore.getOrDefault(store.id(), new Search(-1, System.nanoTime(), Map.of()));
     if (last.version == version
         || System.nanoTime() - last.nextNanos < 0
-        || Fiber.inOneGo(
+        || Fiber.offload(
             listed.size(),
             () -> listed.stream().filter(Digests::isDigest).allMatch(last.names::containsKey))) {
       return last.names;
     }
     long began = System.nanoTime();
-    Set<Term> wanted = Fiber.inOneGo(listed.size(), () -> Set.copyOf(listed));
-    Map<Term, Term> names = Fiber.inOneGo(last.names.size(), () -> new HashMap<>(last.names));
+    Set<Term> wanted = Fiber.offload(listed.size(), () -> Set.copyOf(listed));
+    Map<Term, Term> names = Fiber.offload(last.names.size(), () -> new HashMap<>(last.names));
     try {
       ask(
           store,

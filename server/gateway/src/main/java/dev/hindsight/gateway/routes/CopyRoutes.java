@@ -20,7 +20,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.query.plan.Outline;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Sources;
 import dev.hindsight.query.plan.TextSearches;
 import dev.hindsight.views.Views;
@@ -186,13 +186,13 @@ public record CopyRoutes(
    */
   Map<String, Object> explain(Query query, @Nullable String holder, Object kept) {
     Catalog catalog = query.catalog();
-    Outline outline = Outline.of(query.shape());
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
     Coverage own = query.copy().at(catalog).coverage();
     Sources sources =
-        new Sources(outline, catalog, query.stores(), true, holder == null ? own : Coverage.ALL);
+        new Sources(blocks, catalog, query.stores(), true, holder == null ? own : Coverage.ALL);
     List<Integer> covered =
-        IntStream.range(0, outline.items())
-            .filter(item -> outline.pattern(item) != null && sources.of(item) != 0)
+        IntStream.range(0, blocks.items())
+            .filter(item -> blocks.pattern(item) != null && sources.of(item) != 0)
             .filter(sources::isLocal)
             .boxed()
             .toList();
@@ -208,7 +208,7 @@ public record CopyRoutes(
     String why =
         switch (by) {
           case FORWARDED ->
-              query.isLocal(outline)
+              query.isLocal(blocks)
                   ? holder + " is to keep the views of its shape"
                   : "this gateway's copy lacks some of what it reads, and "
                       + holder
@@ -227,10 +227,10 @@ public record CopyRoutes(
         "kept",
         kept,
         "textSearches",
-        holder == null ? TextSearches.explain(query, outline, sources) : List.of(),
+        holder == null ? TextSearches.explain(query, blocks, sources) : List.of(),
         "covered",
         covered.stream()
-            .map(item -> Json.object("item", item, "pattern", outline.describe(item)))
+            .map(item -> Json.object("item", item, "pattern", blocks.describe(item)))
             .toList());
   }
 

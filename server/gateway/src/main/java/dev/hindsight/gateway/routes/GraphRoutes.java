@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphPrefix;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -24,7 +24,7 @@ import dev.hindsight.gateway.results.QuadAnswer;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.GraphClaim;
 import dev.hindsight.gateway.write.IdempotencyKey;
-import dev.hindsight.gateway.write.Inheritance;
+import dev.hindsight.gateway.write.RestoredState;
 import dev.hindsight.gateway.write.Rollback;
 import dev.hindsight.gateway.write.UploadedFiles;
 import dev.hindsight.query.Query;
@@ -104,11 +104,11 @@ final class GraphRoutes {
   void claim(Call call) {
     Exchange exchange = call.exchange();
     if (exchange.path().equals("/claim/base")) {
-      inherit(call, "base", Inheritance::addGraphBase);
+      inherit(call, "base", RestoredState::addGraphBase);
       return;
     }
     if (exchange.path().equals("/claim/no-copy")) {
-      inherit(call, "no-copy", Inheritance::confine);
+      inherit(call, "no-copy", RestoredState::confine);
       return;
     }
     Route.segments(exchange, 0);
@@ -130,7 +130,8 @@ final class GraphRoutes {
               .formatted(GraphPrefix.MAX_BYTES));
     }
     Commits commits = beginUpload(call, WriteKind.CLAIM);
-    Strays.requireNone(call.catalog(), Strays.putOff(call.catalog()), call.rights().read());
+    LegacyStrayGraphs.requireNone(
+        call.catalog(), LegacyStrayGraphs.putOff(call.catalog()), call.rights().read());
     long version =
         prefix == null
             ? GraphClaim.run(call, commits, blank(label))
@@ -219,7 +220,7 @@ final class GraphRoutes {
 
   /** This cluster's own, and then those of the clusters whose data it has been given. */
   List<String> bases(Call call) {
-    return Stream.concat(Stream.of(graphBase), Inheritance.graphBases(call.catalog()).stream())
+    return Stream.concat(Stream.of(graphBase), RestoredState.graphBases(call.catalog()).stream())
         .distinct()
         .toList();
   }
@@ -282,7 +283,7 @@ final class GraphRoutes {
     exchange
         .response()
         .header(Call.VERSION, query.catalog().version())
-        .header(PatchAnswer.ERA, call.catalog().history().era());
+        .header(PatchAnswer.ERA, call.catalog().timeline().era());
     if (graph != null) {
       requireExisting(call, graph);
     }

@@ -10,7 +10,7 @@ import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.KeySalts;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.gateway.write.Inheritance;
+import dev.hindsight.gateway.write.RestoredState;
 import dev.hindsight.gateway.write.ReturningKeys;
 import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.ledger.Command;
@@ -142,7 +142,7 @@ final class KeyRoutes {
           ErrorCode.BAD_REQUEST,
           "a key has " + KeyTable.BARE_KEY_BYTES + " bytes, and the body is not whole keys");
     }
-    Inheritance.separateKeys(call);
+    RestoredState.separateKeys(call);
     call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
     return Map.of("version", ReturningKeys.remember(call, keys, stores));
   }

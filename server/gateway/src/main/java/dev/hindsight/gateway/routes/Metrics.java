@@ -116,7 +116,7 @@ public final class Metrics {
   }
 
   private String everything(Call call) {
-    CompletableFuture<List<Fleet.Member>> members = probes.members();
+    CompletableFuture<List<NodeDirectory.Member>> members = probes.members();
     Readiness.Survey survey = Fiber.await(readiness.survey());
     Route.METRICS.rightFor(call.exchange()).check(Probes.rightsDuring(survey, call));
     PrometheusRegistry registry = clusterAt(survey);
@@ -157,14 +157,14 @@ public final class Metrics {
     return text.toString();
   }
 
-  private static void addNodes(PrometheusRegistry registry, List<Fleet.Member> nodes) {
+  private static void addNodes(PrometheusRegistry registry, List<NodeDirectory.Member> nodes) {
     Gauge ready = gauge(registry, "node_ready", "node");
     Gauge free = gauge(registry, "node_disk_free_bytes", "node");
     Gauge size = gauge(registry, "node_disk_size_bytes", "node");
     Gauge history = gauge(registry, "node_history_fill_ratio", "node");
     Gauge end = gauge(registry, "node_certificate_end_timestamp_seconds", "node");
     Gauge member = gauge(registry, "ledger_member_ready", "node");
-    for (Fleet.Member node : nodes) {
+    for (NodeDirectory.Member node : nodes) {
       ready.labelValues(node.name()).set(node.ready() ? 1 : 0);
       if (node.roles().contains("ledger")) {
         member.labelValues(node.name()).set(node.votesInLedger() ? 1 : 0);

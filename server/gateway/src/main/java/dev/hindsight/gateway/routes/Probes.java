@@ -31,19 +31,19 @@ public final class Probes {
 
   private final Backend backend;
   private final Readiness readiness;
-  private final Fleet fleet;
+  private final NodeDirectory nodeDirectory;
   private final String self;
-  private CompletableFuture<List<Fleet.Member>> round =
+  private CompletableFuture<List<NodeDirectory.Member>> round =
       CompletableFuture.completedFuture(List.of());
   private volatile long askedNanos = System.nanoTime() - WATCHED.toNanos();
   private CompletableFuture<Boolean> spareRound = CompletableFuture.completedFuture(false);
   private volatile boolean leaving;
   private final List<BooleanSupplier> warming = new CopyOnWriteArrayList<>();
 
-  public Probes(Backend backend, Readiness readiness, Fleet fleet, String self) {
+  public Probes(Backend backend, Readiness readiness, NodeDirectory nodeDirectory, String self) {
     this.backend = backend;
     this.readiness = readiness;
-    this.fleet = fleet;
+    this.nodeDirectory = nodeDirectory;
     this.self = self;
   }
 
@@ -69,16 +69,16 @@ public final class Probes {
   }
 
   /** Callers share a round that is under way. */
-  synchronized CompletableFuture<List<Fleet.Member>> members() {
+  synchronized CompletableFuture<List<NodeDirectory.Member>> members() {
     if (round.isDone()) {
-      round = fleet.ask();
+      round = nodeDirectory.ask();
     }
     return round;
   }
 
   private synchronized CompletableFuture<Boolean> canBeSpared() {
     if (spareRound.isDone()) {
-      spareRound = fleet.canSpareThisGateway();
+      spareRound = nodeDirectory.canSpareThisGateway();
     }
     return spareRound;
   }
@@ -96,13 +96,13 @@ public final class Probes {
     boolean any = exchange.parameters().chooses("stores", "all", "any");
     boolean ifSpare = "spare".equals(exchange.parameters().one("roles"));
     boolean allRoles = !ifSpare && exchange.parameters().chooses("roles", "gateway", "all");
-    CompletableFuture<List<Fleet.Member>> members =
+    CompletableFuture<List<NodeDirectory.Member>> members =
         any && !allRoles && !ifSpare ? CompletableFuture.completedFuture(List.of()) : members();
     Readiness.Survey survey = Fiber.await(readiness.survey());
     List<String> down =
         Fiber.await(members).stream()
             .filter(node -> !node.ready())
-            .map(Fleet.Member::name)
+            .map(NodeDirectory.Member::name)
             .toList();
     Catalog catalog = survey.catalog();
     if (catalog != null && new ShardingSettings(catalog).isRemoved(self)) {
@@ -160,15 +160,20 @@ public final class Probes {
   void nodes(Call call) {
     Route.segments(call.exchange(), 0);
     call.exchange().allow("GET", "HEAD");
-    CompletableFuture<List<Fleet.Member>> members = members();
-    CompletableFuture<List<String>> answering = fleet.answeringGateways();
+    CompletableFuture<List<NodeDirectory.Member>> members = members();
+    CompletableFuture<List<String>> answering = nodeDirectory.answeringGateways();
     boolean all = rightsDuring(Fiber.await(readiness.survey()), call).read() == Rights.ALL;
-    List<Fleet.Member> nodes = all ? Fiber.await(members) : List.of();
+    List<NodeDirectory.Member> nodes = all ? Fiber.await(members) : List.of();
     call.exchange()
         .response()
         .json(
             200,
             Json.object(
-                "gateways", fleet.gateways(), "answering", Fiber.await(answering), "nodes", nodes));
+                "gateways",
+                nodeDirectory.gateways(),
+                "answering",
+                Fiber.await(answering),
+                "nodes",
+                nodes));
   }
 }

@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Confinement;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.Strays;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -110,7 +110,7 @@ public final class Readiness {
       if (!down.isEmpty()) {
         return down;
       }
-      return Strays.suspects(catalog).stream()
+      return LegacyStrayGraphs.suspects(catalog).stream()
           .findFirst()
           .map(store -> "store " + store.name() + " has graphs to repair after an upgrade")
           .orElse(null);
@@ -134,20 +134,20 @@ public final class Readiness {
 
   private final ConcealedNames graphNames = ConcealedNames.ofGraphs();
   private final LedgerClient ledger;
-  private final Fleet fleet;
+  private final NodeDirectory nodeDirectory;
   private final Rounds brief;
 
   /** These always ask the replicas themselves, and so have their versions. */
   private final Rounds exact;
 
-  public Readiness(Network network, LedgerClient ledger, Fleet fleet) {
-    this.fleet = fleet;
+  public Readiness(Network network, LedgerClient ledger, NodeDirectory nodeDirectory) {
+    this.nodeDirectory = nodeDirectory;
     this.ledger = ledger;
     exact = new Rounds(layout -> ReplicaCensus.take(network, layout));
     brief =
         new Rounds(
             layout ->
-                fleet
+                nodeDirectory
                     .sharedCensus(layout)
                     .thenCompose(
                         shared ->
@@ -263,12 +263,12 @@ public final class Readiness {
                 "all",
                 rights.read() == Rights.ALL,
                 "eras",
-                catalog.history().eras().stream()
-                    .collect(Collectors.toMap(History.Era::number, History.Era::after)),
+                catalog.timeline().eras().stream()
+                    .collect(Collectors.toMap(Timeline.Era::number, Timeline.Era::after)),
                 "level",
                 catalog.level(),
                 "gateways",
-                fleet.gateways(),
+                nodeDirectory.gateways(),
                 "graphBases",
                 graphBases,
                 "retired",
@@ -287,7 +287,7 @@ public final class Readiness {
     List<Term> listed = Commits.graphsOf(store, catalog);
     Map<Term, Term> names =
         call.parameters().flag("digests") ? Map.of() : graphNames.find(listed, store, call);
-    return Fiber.inOneGo(
+    return Fiber.offload(
         listed.size(),
         () ->
             listed.stream()

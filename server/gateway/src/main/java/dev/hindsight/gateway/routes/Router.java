@@ -2,7 +2,7 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.gateway.access.AccessNews;
+import dev.hindsight.gateway.access.AccessChangeFeed;
 import dev.hindsight.gateway.access.Origins;
 import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.access.Right;
@@ -55,7 +55,7 @@ public final class Router implements Consumer<Exchange> {
       Metrics metrics,
       AuditLog audit,
       StrayGraphs strays,
-      AccessNews news,
+      AccessChangeFeed news,
       String graphBase) {
     this.backend = backend;
     this.policies = policies;

@@ -173,7 +173,7 @@ public final class RunningRoutes {
         .forEach(
             (name, reply) -> {
               answers.put(name, read(reply, Found.class));
-              Fiber.breathe();
+              Fiber.maybeYield();
             });
     return answers;
   }

@@ -45,7 +45,7 @@ final class Clearings {
       return write;
     }
     Map<Integer, Dataset> cleared = new HashMap<>();
-    Fiber.inOneGo(
+    Fiber.offload(
             graphs.size(),
             () -> graphs.stream().collect(Collectors.groupingBy(call.catalog()::home)))
         .forEach((store, own) -> cleared.put(store, new Dataset(List.of(), own)));
@@ -71,7 +71,7 @@ final class Clearings {
         quads.putIfAbsent(newHome.id(), 0L);
       }
       watch(pending, graph, home, quads, own);
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
     return write.clearing(quads);
   }
@@ -98,7 +98,7 @@ final class Clearings {
    * rollback, or push out that of another.
    */
   private long count(int store, Dataset dataset, long patienceMillis) {
-    return StorePatience.insist(
+    return StoreRetry.insist(
         call,
         patienceMillis,
         () -> new Lookups(call, null).countQuads(store, dataset, Write.LEAST_BULK_QUADS));

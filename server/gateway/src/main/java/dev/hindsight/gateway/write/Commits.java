@@ -50,7 +50,7 @@ public final class Commits {
   private final Call call;
   private final Store store;
   private final @Nullable String named;
-  private final RightOfWay rightOfWay;
+  private final IntentLock intentLock;
   private final Clearings clearings;
   private final IdempotencyKey key;
   private Set<String> noted = Set.of();
@@ -62,7 +62,7 @@ public final class Commits {
    */
   public Commits(Call call, Supplier<String> content) {
     this.call = call;
-    rightOfWay = new RightOfWay(call);
+    intentLock = new IntentLock(call);
     clearings = new Clearings(call);
     Right.WRITE.check(call.rights());
     named = call.parameters().one("store");
@@ -101,8 +101,8 @@ public final class Commits {
     return given == GraphHomes.NONE ? store : catalog.layout().store(given);
   }
 
-  RightOfWay rightOfWay() {
-    return rightOfWay;
+  IntentLock intentLock() {
+    return intentLock;
   }
 
   /** Begins a load that waits for nothing once the request has run out or is cancelled. */
@@ -127,7 +127,7 @@ public final class Commits {
     }
     requireWritable(write.emptiedStores());
     Set<Term> checked = new HashSet<>();
-    for (Iterator<Term> each = graphs.get().iterator(); each.hasNext(); Fiber.breathe()) {
+    for (Iterator<Term> each = graphs.get().iterator(); each.hasNext(); Fiber.maybeYield()) {
       Term graph = each.next();
       if (checked.add(graph)) {
         rights.requireWrite(call.catalog(), graph, newHome(write, graph, call.catalog()));
@@ -145,7 +145,7 @@ public final class Commits {
     if (named != null) {
       Reads reads = new Reads(call, pending);
       Set<Term> checked = new HashSet<>();
-      for (Iterator<Term> each = filled.get().iterator(); each.hasNext(); Fiber.breathe()) {
+      for (Iterator<Term> each = filled.get().iterator(); each.hasNext(); Fiber.maybeYield()) {
         Term graph = each.next();
         Integer home = call.catalog().homes().listedHome(graph);
         if (home != null && home != store.id() && checked.add(graph) && reads.existed(graph)) {
@@ -192,7 +192,7 @@ public final class Commits {
             "write to every store that the request changes");
   }
 
-  /** Checks and commits one of a write's {@link Attempts}, and returns its version. */
+  /** Checks and commits one of a write's {@link ConflictRetry}, and returns its version. */
   long commit(Write write, Pending pending) {
     Write allowed =
         authorize(
@@ -209,14 +209,12 @@ public final class Commits {
                 pending,
                 0,
                 0,
-                StorePatience.isLoad(call)
-                    ? BulkLoad.PATIENCE_MILLIS
-                    : Writer.patienceMillis(write)),
+                StoreRetry.isLoad(call) ? BulkLoad.PATIENCE_MILLIS : Writer.patienceMillis(write)),
             () -> write.inserts().stream().map(Quad::graph),
             pending);
     note(allowed, null);
-    rightOfWay.give(whole);
-    if (StorePatience.isLoad(call)) {
+    intentLock.give(whole);
+    if (StoreRetry.isLoad(call)) {
       return decide(
           () -> call.backend().writer().writeAsLoad(whole, call.deadline().remainingMillis()));
     }
@@ -228,7 +226,7 @@ public final class Commits {
     Catalog known = call.backend().ledger().latest();
     Catalog catalog = known != null ? known : call.catalog();
     int size = load != null ? GraphHomes.MAX_LISTED : write.size();
-    Map<String, Object> changes = Fiber.inOneGo(size, () -> WriteNotes.of(write, load, catalog));
+    Map<String, Object> changes = Fiber.offload(size, () -> WriteNotes.of(write, load, catalog));
     call.exchange().notes().keySet().removeAll(noted);
     call.exchange().notes().putAll(changes);
     noted = changes.keySet();
@@ -280,7 +278,7 @@ public final class Commits {
 
   /** The graphs of a store that the catalog lists. */
   public static List<Term> graphsOf(Store store, Catalog catalog) {
-    return Fiber.inOneGo(
+    return Fiber.offload(
         catalog.homes().listed().size(),
         () ->
             catalog.homes().listed().entrySet().stream()
@@ -307,7 +305,7 @@ public final class Commits {
             () -> load.filledGraphs().stream(),
             pending);
     note(allowed, load);
-    rightOfWay.give(load.stores(), whole);
+    intentLock.give(load.stores(), whole);
     try {
       return decide(() -> load.commit(whole, call.deadline().remainingMillis()));
     } finally {
@@ -317,7 +315,7 @@ public final class Commits {
 
   /** Drops a graph that must exist, and returns the version. */
   public long drop(Term graph) {
-    return Attempts.run(
+    return ConflictRetry.run(
         call,
         this,
         pending -> {

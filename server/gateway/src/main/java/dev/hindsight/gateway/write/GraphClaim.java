@@ -24,7 +24,7 @@ public final class GraphClaim {
       commits.key().fingerprint(TokenSecrets.newDigest().digest(graph.bytes()));
     }
     Write write = Write.EMPTY.withHomes(Map.of(graph, commits.store().name()));
-    return Attempts.run(call, commits, pending -> commits.commit(write, pending));
+    return ConflictRetry.run(call, commits, pending -> commits.commit(write, pending));
   }
 
   /**
@@ -36,7 +36,7 @@ public final class GraphClaim {
     if (commits.key().isGiven()) {
       commits.key().fingerprint(TokenSecrets.newDigest().digest(graphs.toString().getBytes(UTF_8)));
     }
-    return Attempts.run(
+    return ConflictRetry.run(
         call,
         commits,
         pending ->

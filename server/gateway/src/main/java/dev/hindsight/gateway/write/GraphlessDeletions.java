@@ -68,7 +68,7 @@ final class GraphlessDeletions implements AutoCloseable {
     }
     Reads reads = new Reads(call, pending);
     Slice sole = soleGraph(reads);
-    FiberErrands.during(
+    FiberCallbacks.during(
         call.backend().workers(),
         fiber -> {
           pending.unplaced().addAll(sought.build());
@@ -109,12 +109,12 @@ final class GraphlessDeletions implements AutoCloseable {
   /** Some triples that are looked up together. */
   private final class Batch implements QuadSink {
     private final Reads reads;
-    private final FiberErrands fiber;
+    private final FiberCallbacks fiber;
     private final Map<Term, List<List<Term>>> pairsByPredicate = new HashMap<>();
     private int size;
     private long bytes;
 
-    Batch(Reads reads, FiberErrands fiber) {
+    Batch(Reads reads, FiberCallbacks fiber) {
       this.reads = reads;
       this.fiber = fiber;
     }

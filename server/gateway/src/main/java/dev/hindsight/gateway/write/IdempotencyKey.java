@@ -55,7 +55,7 @@ public final class IdempotencyKey {
     Right.WRITE.check(call.rights());
     IdempotencyKey key = new IdempotencyKey(call, content);
     if (key.isGiven()) {
-      String scope = Inheritance.keyScope(call.catalog());
+      String scope = RestoredState.keyScope(call.catalog());
       key.request = scope + key.request.replace(Command.Commit.ALIAS, Command.Commit.ALIAS + scope);
     }
     return key;
@@ -131,7 +131,7 @@ public final class IdempotencyKey {
     if (call.catalog().homes().claimOn(graph) == null) {
       return call.catalog().home(graph) != GraphHomes.NONE;
     }
-    return StorePatience.commit(call, true, () -> new Lookups(call, null).hasTriples(graph) ? 1 : 0)
+    return StoreRetry.commit(call, true, () -> new Lookups(call, null).hasTriples(graph) ? 1 : 0)
         == 1;
   }
 

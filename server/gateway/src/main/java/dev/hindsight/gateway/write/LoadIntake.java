@@ -20,7 +20,7 @@ import dev.hindsight.rdf.QuadSink;
 import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
-import dev.hindsight.writer.Inlet;
+import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -113,7 +113,7 @@ final class LoadIntake {
     return (mode != UploadedFiles.Mode.ADD_FORM && !usualGraph.equals(commits.store().graph()))
         || given.one("graph") != null
         || given.one("default") != null
-        || (given.one("store") != null && !StorePatience.isLoad(call));
+        || (given.one("store") != null && !StoreRetry.isLoad(call));
   }
 
   List<? extends QuadSink> sinks() {
@@ -204,14 +204,14 @@ final class LoadIntake {
         || repair.isPresent()
         || rest.stores().bulk() != 0
         || mode == UploadedFiles.Mode.REPLACE_STORE) {
-      refusal.passes(() -> sinks.forEach(Sink::inlet));
+      refusal.passes(() -> sinks.forEach(Sink::loadInput));
     }
   }
 
   /** It blocks. What later attempts find then goes beside the load. */
   private void seal() {
     sealed = true;
-    Stream.concat(sinks.stream(), Stream.of(found)).forEach(sink -> sink.inlet().close());
+    Stream.concat(sinks.stream(), Stream.of(found)).forEach(sink -> sink.loadInput().close());
   }
 
   /** Whether its statements travel as segments. */
@@ -219,7 +219,7 @@ final class LoadIntake {
     return bulk != null;
   }
 
-  /** Commits as one of the request's {@link Attempts}, and returns the version. */
+  /** Commits as one of the request's {@link ConflictRetry}, and returns the version. */
   long commit(Pending pending) {
     pseudoGraphs.forEach(new PseudoGraphs(new Reads(call, pending)::holdsTriples)::check);
     if (graphless != null && graphless.count() > 0) {
@@ -285,7 +285,7 @@ final class LoadIntake {
     private byte[] checked = {};
     private long bytes;
     private long count;
-    private @Nullable Inlet inlet;
+    private @Nullable LoadInput loadInput;
 
     Sink(boolean deletes) {
       this.deletes = deletes;
@@ -333,20 +333,20 @@ final class LoadIntake {
       }
       // What is held is charged to no account, so a long statement counts before it is held.
       bytes += subject.length() + predicate.length() + object.length() + graph.length();
-      if (sealed || (inlet == null && count < HELD_QUADS && bytes < HELD_BYTES)) {
+      if (sealed || (loadInput == null && count < HELD_QUADS && bytes < HELD_BYTES)) {
         held.add(new Quad(subject.toTerm(), predicate.toTerm(), object.toTerm(), graph.toTerm()));
       } else {
-        inlet().add(subject, predicate, object, graph);
+        loadInput().add(subject, predicate, object, graph);
       }
     }
 
-    Inlet inlet() {
-      if (inlet == null) {
-        inlet = deletes ? bulk().deleter() : bulk().inserter();
-        held.forEach(inlet::add);
+    LoadInput loadInput() {
+      if (loadInput == null) {
+        loadInput = deletes ? bulk().deleter() : bulk().inserter();
+        held.forEach(loadInput::add);
         held.clear();
       }
-      return inlet;
+      return loadInput;
     }
   }
 }

@@ -10,7 +10,7 @@ import dev.hindsight.update.Overflow;
 import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
-import dev.hindsight.writer.Inlet;
+import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.Write;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +32,7 @@ final class OverflowLoad implements Overflow, AutoCloseable {
   private @Nullable Load load;
   private CompletableFuture<Void> adding = CompletableFuture.completedFuture(null);
 
-  private record Load(BulkLoad bulk, Inlet deleter, Inlet inserter) {}
+  private record Load(BulkLoad bulk, LoadInput deleter, LoadInput inserter) {}
 
   OverflowLoad(Call call, Commits commits, Pending pending) {
     this.call = call;
@@ -58,7 +58,7 @@ final class OverflowLoad implements Overflow, AutoCloseable {
       if (pending.inserted().contains(quad)) {
         undone.add(quad);
       }
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
     onWorker(
         () -> {
@@ -78,7 +78,7 @@ final class OverflowLoad implements Overflow, AutoCloseable {
     Load open = requireNonNull(load);
     add(
         List.of(),
-        Fiber.inOneGo(
+        Fiber.offload(
             held.inserts().size(),
             () -> held.inserts().stream().filter(quad -> !undone.contains(quad)).toList()));
     add(held.deletes(), List.of());

@@ -99,7 +99,8 @@ public final class PatchRepair implements AutoCloseable {
               (catalog, record) -> {
                 Repair.Kind kind = purpose.kindAt(catalog.level(), intact);
                 if (kind != null
-                    && (given == null || catalog.history().includes(given.era, writes.through()))) {
+                    && (given == null
+                        || catalog.timeline().includes(given.era, writes.through()))) {
                   record.repair(store, kind, writes.after(), writes.through());
                 }
               });

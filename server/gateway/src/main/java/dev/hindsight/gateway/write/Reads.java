@@ -3,8 +3,8 @@ package dev.hindsight.gateway.write;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.ReadSet;
-import dev.hindsight.catalog.Strays;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
@@ -53,7 +53,7 @@ final class Reads {
     long stores = call.catalog().summary().stores(predicate);
     for (List<Term> pair : pairs) {
       pending.read(Region.of(pair.getFirst(), predicate, pair.getLast()), stores);
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
     new Lookups(call, new AlreadyNoted(pending)).quadsOf(predicate, pairs, quads);
   }
@@ -64,8 +64,8 @@ final class Reads {
    */
   GraphHomes graphNames(long stores) {
     OutageGate.requireInService(call.catalog(), stores & call.rights().read());
-    Strays.requireNone(
-        call.catalog(), Strays.putOff(call.catalog()) & stores, call.rights().read());
+    LegacyStrayGraphs.requireNone(
+        call.catalog(), LegacyStrayGraphs.putOff(call.catalog()) & stores, call.rights().read());
     if (stores == Rights.ALL) {
       pending.readGraphNames();
     } else {
@@ -88,7 +88,7 @@ final class Reads {
             new Region(Region.ANY, Region.ANY, Region.ANY, Digests.hashOf(listed)), 1L << store);
         pending.read(ReadSet.ofGraphIn(store), 0);
       }
-      Fiber.breathe();
+      Fiber.maybeYield();
     }
     return names;
   }
@@ -105,7 +105,8 @@ final class Reads {
     if (home != GraphHomes.NONE && GraphHomes.isOwn(graph)) {
       return true;
     }
-    Strays.requireNone(call.catalog(), Strays.mayHold(call.catalog(), graph), call.rights().read());
+    LegacyStrayGraphs.requireNone(
+        call.catalog(), LegacyStrayGraphs.mayHold(call.catalog(), graph), call.rights().read());
     if (home == GraphHomes.NONE) {
       OutageGate.requireInService(call.catalog(), call.rights().read());
     }

@@ -66,7 +66,8 @@ public final class Rollback {
       reclaim(catalog.releasedAfter(store.id(), version), load);
       Rewinds.note(load, store.mask(), version, false);
       call.renewCatalog();
-      return Attempts.run(call, commits, pending -> commits.replaceStore(load, Map.of(), pending));
+      return ConflictRetry.run(
+          call, commits, pending -> commits.replaceStore(load, Map.of(), pending));
     } finally {
       load.abort();
     }
@@ -76,7 +77,7 @@ public final class Rollback {
   private static void reclaim(List<GraphHomes.Claim> released, BulkLoad load) {
     List<Term> graphs = load.filledGraphs();
     for (GraphHomes.Claim claim : released) {
-      if (Fiber.inOneGo(graphs.size(), () -> graphs.stream().anyMatch(claim.prefix()::covers))) {
+      if (Fiber.offload(graphs.size(), () -> graphs.stream().anyMatch(claim.prefix()::covers))) {
         load.describe(
             (catalog, record) -> {
               if (catalog.homes().allows(claim)) {

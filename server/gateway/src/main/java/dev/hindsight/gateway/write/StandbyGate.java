@@ -131,7 +131,7 @@ public final class StandbyGate {
           ErrorCode.BAD_REQUEST, "use 'hindsight restore --follow' or 'hindsight promote'");
     }
     if (step.from() == null && !step.to().isRetired()) {
-      Inheritance.separateKeys(call);
+      RestoredState.separateKeys(call);
     }
     exchange.notes().put("standby", Standby.text(step.to()));
     exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);

@@ -6,14 +6,14 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.catalog.Strays;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Backend;
@@ -26,7 +26,7 @@ import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
-import dev.hindsight.writer.Inlet;
+import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.Write;
 import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Gives a home to the graphs that release 0.2.0 left without one when it replaced a store. It reads
  * each such store once, and the catalog then notes that it is done. Requests wait for that, unless
- * it keeps failing and is put off: see {@link Strays}.
+ * it keeps failing and is put off: see {@link LegacyStrayGraphs}.
  */
 public final class StrayGraphs {
   private static final Logger LOG = LoggerFactory.getLogger(StrayGraphs.class);
@@ -103,11 +103,12 @@ public final class StrayGraphs {
     }
     // Writes are judged by the latest catalog, which must not be from before a repair.
     Catalog catalog = backend.ledger().latest();
-    if (catalog != null && Strays.putOff(catalog) != 0) {
+    if (catalog != null && LegacyStrayGraphs.putOff(catalog) != 0) {
       catalog = call.renewCatalog();
     }
     while (catalog == null || !isOpen(catalog)) {
-      if (System.nanoTime() - call.exchange().arrivalNanos() > Clock.realNanos(REQUEST_PATIENCE)) {
+      if (System.nanoTime() - call.exchange().arrivalNanos()
+          > ScaledTime.realNanos(REQUEST_PATIENCE)) {
         throw new HindsightException(
             ErrorCode.NOT_READY, explain(catalog, call.rights().read() == Rights.ALL));
       }
@@ -122,17 +123,18 @@ public final class StrayGraphs {
     String general = "stores are being searched for graphs after an upgrade";
     return catalog == null || !naming
         ? general
-        : Strays.suspects(catalog).stream()
+        : LegacyStrayGraphs.suspects(catalog).stream()
             .map(store -> "store " + store.name())
             .collect(Collectors.joining(", ", general + ": ", obstacle));
   }
 
   private boolean isOpen(Catalog catalog) {
-    if (!open && Strays.suspects(catalog).isEmpty()) {
+    if (!open && LegacyStrayGraphs.suspects(catalog).isEmpty()) {
       open = true;
     }
     return open
-        || Strays.suspects(catalog).stream().allMatch(store -> Strays.isPutOff(catalog, store));
+        || LegacyStrayGraphs.suspects(catalog).stream()
+            .allMatch(store -> LegacyStrayGraphs.isPutOff(catalog, store));
   }
 
   private void searchIn(long seconds) {
@@ -168,7 +170,7 @@ public final class StrayGraphs {
           // The catalog has no room for the names. Waiting for that would stop the cluster for
           // good.
           LOG.warn("Store {} keeps its strays: {}", store.name(), failure.getMessage());
-          Fiber.await(backend.ledger().amend(Strays.givingUp(store)));
+          Fiber.await(backend.ledger().amend(LegacyStrayGraphs.givingUp(store)));
           done |= store.mask();
           continue;
         }
@@ -187,7 +189,7 @@ public final class StrayGraphs {
   }
 
   private void putOff(Store store) {
-    Change.Setting note = Strays.puttingOff(store, found.getOrDefault(store, List.of()));
+    Change.Setting note = LegacyStrayGraphs.puttingOff(store, found.getOrDefault(store, List.of()));
     String noted = snapshot().settings().get(note.key());
     if (noted == null || noted.length() < note.value().length()) {
       Fiber.await(backend.ledger().amend(note));
@@ -218,8 +220,8 @@ public final class StrayGraphs {
       int holder = catalog.home(stray);
       if (holder > 0
           && holder != store.id()
-          && (Strays.isPutOff(catalog, store) || holdsTriples(stray, catalog))) {
-        graph = Strays.recovered(store, stray);
+          && (LegacyStrayGraphs.isPutOff(catalog, store) || holdsTriples(stray, catalog))) {
+        graph = LegacyStrayGraphs.recovered(store, stray);
         renamed.put(stray, graph);
       }
       homes.put(graph, store.name());
@@ -236,7 +238,7 @@ public final class StrayGraphs {
     if (moved.isEmpty() && renamed.isEmpty()) {
       Fiber.await(backend.writer().write(write));
     } else {
-      Fiber.await(backend.ledger().amend(Strays.partingAfter(catalog.version())));
+      Fiber.await(backend.ledger().amend(LegacyStrayGraphs.partingAfter(catalog.version())));
       load(
           write.withReads(readsOf(moved, renamed.keySet(), store, catalog)),
           quads -> {
@@ -320,11 +322,11 @@ public final class StrayGraphs {
   private void load(Write write, Consumer<Consumer<Quad>> source) {
     BulkLoad load = Fiber.await(backend.writer().beginLoad(write));
     try {
-      Inlet inlet = load.inserter();
+      LoadInput loadInput = load.inserter();
       List<Quad> batch = new ArrayList<>();
       Runnable pass =
           () -> {
-            batch.forEach(inlet::add);
+            batch.forEach(loadInput::add);
             batch.clear();
           };
       source.accept(
@@ -335,7 +337,7 @@ public final class StrayGraphs {
             }
           });
       onWorker(pass);
-      onWorker(inlet::close);
+      onWorker(loadInput::close);
       Fiber.await(load.commit());
     } finally {
       load.abort();
@@ -357,7 +359,9 @@ public final class StrayGraphs {
                 parsed.shape(),
                 parsed.parameters(),
                 dataset,
-                Strays.putOff(catalog) == 0 ? catalog : Strays.forRepair(catalog),
+                LegacyStrayGraphs.putOff(catalog) == 0
+                    ? catalog
+                    : LegacyStrayGraphs.forRepair(catalog),
                 stores,
                 deadline,
                 true,

@@ -29,7 +29,7 @@ public final class UpdatePlans {
 
   private static Map<String, Object> explainOne(
       Call call, Update operation, Function<Query, Map<String, Object>> explainer) {
-    Fiber.breathe();
+    Fiber.maybeYield();
     call.exchange().check();
     Map<String, Object> report = Json.object("operation", nameOf(operation));
     if (Modification.spelledOut(operation) instanceof UpdateModify modify) {

@@ -47,7 +47,7 @@ public final class Updates {
           () -> {
             Commits commits = new Commits(call, () -> text + targetOf(call));
             ParsedUpdate update = early != null ? early : judge();
-            return Attempts.run(call, commits, pending -> attempt(commits, update, pending));
+            return ConflictRetry.run(call, commits, pending -> attempt(commits, update, pending));
           });
     } finally {
       gate.withdraw(call);

@@ -206,11 +206,11 @@ public final class UploadedFiles {
                 }));
       }
       long version =
-          StorePatience.commit(
+          StoreRetry.commit(
               call,
               intake.isBulk(),
               () ->
-                  Attempts.run(
+                  ConflictRetry.run(
                       call,
                       commits,
                       pending -> {

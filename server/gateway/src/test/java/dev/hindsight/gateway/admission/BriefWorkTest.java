@@ -40,7 +40,7 @@ class BriefWorkTest extends Simulation {
   private void warmUp() {
     IntStream.range(0, 200).forEach(at -> after(at * MILLI * 10, () -> arrive("a")));
     run();
-    now += Gate.WARMING_NANOS;
+    now += LoadShedder.WARMING_NANOS;
     startNanos = now;
     served.clear();
   }
@@ -118,15 +118,16 @@ class BriefWorkTest extends Simulation {
   @ParameterizedTest
   @CsvSource({"0.9, 90, 1400", "0.9, 300, 10000", "0.7, 700, 5000"})
   void longPausesOfALoopRefuseNobody(double load, int millis, int everyMillis) {
-    Gate gate = new Gate("requests", Admission.WAIT_SHARE, true);
+    LoadShedder shedder = new LoadShedder("requests", Admission.WAIT_SHARE, true);
     for (long sent = 0;
-        sent < 3 * Gate.WARMING_NANOS;
+        sent < 3 * LoadShedder.WARMING_NANOS;
         sent += (long) (random.nextExponential() * (double) costNanos / load)) {
       long read = sent + Math.max(0, millis * MILLI - sent % (everyMillis * MILLI));
       long nanos = Math.max(0, serverFreeNanos - read);
       int count = (int) (nanos / costNanos);
-      Gate.Outlook outlook = new Gate.Outlook(count, nanos, count, nanos);
-      assertDoesNotThrow(() -> gate.judge(outlook, false, 10 * SECOND, read));
+      LoadShedder.QueueEstimate estimate =
+          new LoadShedder.QueueEstimate(count, nanos, count, nanos);
+      assertDoesNotThrow(() -> shedder.judge(estimate, false, 10 * SECOND, read));
       serverFreeNanos = read + nanos + costNanos;
     }
   }
@@ -168,15 +169,19 @@ class BriefWorkTest extends Simulation {
   /** The rest of the overload waits in the client, which only refusals can relieve. */
   @Test
   void aSmallPoolOfConnectionsThatIsAlwaysFullIsShed() {
-    Gate gate = new Gate("requests", Admission.WAIT_SHARE, true);
-    long fullAt = 2 * Gate.WARMING_NANOS;
+    LoadShedder shedder = new LoadShedder("requests", Admission.WAIT_SHARE, true);
+    long fullAt = 2 * LoadShedder.WARMING_NANOS;
     assertThrows(
         Refusal.class,
         () -> {
           for (; now < fullAt + 3 * SECOND; now += costNanos) {
             int count = now < fullAt ? 5 : 80;
             long nanos = count * costNanos;
-            gate.judge(new Gate.Outlook(count, nanos, count, nanos), false, timeoutNanos, now);
+            shedder.judge(
+                new LoadShedder.QueueEstimate(count, nanos, count, nanos),
+                false,
+                timeoutNanos,
+                now);
           }
         });
     assertTrue(now > fullAt + SECOND);
@@ -254,7 +259,7 @@ class BriefWorkTest extends Simulation {
   void aFewPatientClientsAreServedHoweverSlowly() {
     warmUp();
     costNanos = 50 * MILLI;
-    IntStream.range(0, Gate.FEW).forEach(_ -> askAgainUntil(now + 20 * SECOND));
+    IntStream.range(0, LoadShedder.FEW).forEach(_ -> askAgainUntil(now + 20 * SECOND));
     run();
     assertEquals(List.of(), refused);
   }
@@ -351,11 +356,12 @@ class BriefWorkTest extends Simulation {
 
   @Test
   void requestsThatAreReadLateDoNotQueueWithoutBound() {
-    Gate gate = new Gate("requests", Admission.WAIT_SHARE, true);
-    gate.judgeOld(new Gate.Outlook(400, MILLI, 400, MILLI), timeoutNanos);
-    gate.judgeOld(new Gate.Outlook(50, 9 * SECOND, 50, 9 * SECOND), timeoutNanos);
-    Gate.Outlook slow = new Gate.Outlook(400, 9 * SECOND, 400, 9 * SECOND);
-    assertThrows(Refusal.class, () -> gate.judgeOld(slow, timeoutNanos));
+    LoadShedder shedder = new LoadShedder("requests", Admission.WAIT_SHARE, true);
+    shedder.judgeOld(new LoadShedder.QueueEstimate(400, MILLI, 400, MILLI), timeoutNanos);
+    shedder.judgeOld(new LoadShedder.QueueEstimate(50, 9 * SECOND, 50, 9 * SECOND), timeoutNanos);
+    LoadShedder.QueueEstimate slow =
+        new LoadShedder.QueueEstimate(400, 9 * SECOND, 400, 9 * SECOND);
+    assertThrows(Refusal.class, () -> shedder.judgeOld(slow, timeoutNanos));
   }
 
   @Test

@@ -4,10 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Refusal;
+import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Loops;
 import dev.hindsight.wire.RunQueue;
-import dev.hindsight.wire.Share;
 import io.netty.channel.EventLoopGroup;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -32,7 +32,7 @@ class HeavyBurstTest {
 
   private final EventLoopGroup loops = Loops.create("burst", 1);
   private final LoopResources resources = new LoopResources(loops.next(), new Clients());
-  private final Share share = new Share(new Client("a"));
+  private final ClientShare share = new ClientShare(new Client("a"));
 
   @AfterEach
   void stop() {
@@ -66,14 +66,15 @@ class HeavyBurstTest {
   /** The requests that stood in the queue during a stall of 3 s seem to have grown fourfold. */
   @Test
   void oneThatWasReadLateIsLetInBehindTheFewOfAStall() {
-    Gate.Outlook stalled = new Gate.Outlook(30, 30_000_000, 30, TimeUnit.SECONDS.toNanos(12));
+    LoadShedder.QueueEstimate stalled =
+        new LoadShedder.QueueEstimate(30, 30_000_000, 30, TimeUnit.SECONDS.toNanos(12));
     assertTrue(passes(() -> resources.cpu.judgeOld(stalled, TimeUnit.SECONDS.toNanos(10))));
   }
 
   /** A new loop has timed too few requests to trust the wait that it foresees. */
   @Test
   void notEvenIfTheFirstFewWereQuick() {
-    Share quick = new Share(new Client("b"));
+    ClientShare quick = new ClientShare(new Client("b"));
     for (int query = 0; query < 3; query++) {
       Fiber.start(
               loops.next(),
@@ -87,11 +88,11 @@ class HeavyBurstTest {
         isLetInBehindAFlood(quick, _ -> resources.judgeOld(quick, HOUR, System.nanoTime())));
   }
 
-  private boolean isLetInBehindAFlood(Consumer<Share> judge) {
-    return isLetInBehindAFlood(new Share(new Client("b")), judge);
+  private boolean isLetInBehindAFlood(Consumer<ClientShare> judge) {
+    return isLetInBehindAFlood(new ClientShare(new Client("b")), judge);
   }
 
-  private boolean isLetInBehindAFlood(Share unknown, Consumer<Share> judge) {
+  private boolean isLetInBehindAFlood(ClientShare unknown, Consumer<ClientShare> judge) {
     Callable<Boolean> flood =
         () -> {
           for (int query = 0; query < 390; query++) {
@@ -118,14 +119,14 @@ class HeavyBurstTest {
           Fiber.endWithin(2 * TIMEOUT_NANOS);
           while (!done.get()) {
             LockSupport.parkNanos(10_000_000);
-            Fiber.breathe();
+            Fiber.maybeYield();
           }
           return true;
         };
     var queries = List.of(Fiber.start(loops.next(), starved), Fiber.start(loops.next(), starved));
     try {
       awaitVerdict(false);
-      assertTrue(isSlowLetIn(new Share(new Client("b"))));
+      assertTrue(isSlowLetIn(new ClientShare(new Client("b"))));
       assertTrue(loops.submit(() -> isLetIn(share, HOUR, System.nanoTime())).get());
     } finally {
       done.set(true);
@@ -141,11 +142,11 @@ class HeavyBurstTest {
     }
   }
 
-  private boolean isSlowLetIn(Share of) throws Exception {
+  private boolean isSlowLetIn(ClientShare of) throws Exception {
     return loops.submit(() -> passes(() -> resources.judgeSlow(of, HOUR, System.nanoTime()))).get();
   }
 
-  private boolean isLetIn(Share of, long timeoutNanos, long now) {
+  private boolean isLetIn(ClientShare of, long timeoutNanos, long now) {
     return passes(() -> resources.judge(of, 0, timeoutNanos, now));
   }
 

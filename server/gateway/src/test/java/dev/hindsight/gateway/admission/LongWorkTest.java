@@ -76,7 +76,8 @@ class LongWorkTest extends Simulation {
       meter.end(used, true, false);
       permit.release();
     } else if (isHeldUp(meter, used, age)
-        && Gate.isHopeless(meter.leastTimeNanos(permit, used, speed), age, timeoutNanos - age)) {
+        && LoadShedder.isHopeless(
+            meter.leastTimeNanos(permit, used, speed), age, timeoutNanos - age)) {
       refuse(arrival);
       meter.end(used, false, false);
       permit.release();

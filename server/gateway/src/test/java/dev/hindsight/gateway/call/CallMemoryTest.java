@@ -6,11 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.http.Exchange;
@@ -245,7 +245,7 @@ class CallMemoryTest extends OnOneCall {
 
   @Test
   void aLargeRequestThatLongFindsNoRoomIsNotRefusedLate() throws Exception {
-    try (var _ = Clock.hurry(20)) {
+    try (var _ = ScaledTime.hurry(20)) {
       String answer =
           ask(
               call -> {

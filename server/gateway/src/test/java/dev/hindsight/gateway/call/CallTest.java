@@ -191,7 +191,7 @@ class CallTest extends OnOneCall {
             }
             // It ends its slice, and costs no CPU time.
             LockSupport.parkNanos(10_000_000);
-            Fiber.breathe();
+            Fiber.maybeYield();
           }
         };
     String sameClient = "User-Agent: Java-http-client/" + System.getProperty("java.version");
@@ -442,7 +442,7 @@ class CallTest extends OnOneCall {
     Query query = admit(call);
     for (int slice = 0; slice < millis; slice++) {
       compute(1_000_000);
-      Fiber.breathe();
+      Fiber.maybeYield();
       query.congestion().worked(0);
     }
     return heavy().held();

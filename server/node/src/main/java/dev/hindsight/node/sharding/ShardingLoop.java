@@ -4,10 +4,10 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Background;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.config.ClusterConfig;
@@ -146,7 +146,7 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
               this::survey,
               PlacementRules.of(config),
               config.firstLayout().epoch(),
-              Clock::nanos);
+              ScaledTime::nanos);
       sharder = running;
     }
     return running.round(epoch.getAsLong());

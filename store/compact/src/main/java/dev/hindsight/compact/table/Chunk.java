@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.compact.memory.Blob;
 import dev.hindsight.compact.memory.Memory;
-import dev.hindsight.core.Clock;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.ScaledTime;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ public final class Chunk {
   final int sourcesPerRow;
 
   final KeyDirectory keys;
-  final Members members;
+  final RowSources rowSources;
 
   /**
    * The stores of its members, and whether any is staged: every look-up asks, so they are at hand.
@@ -77,15 +77,15 @@ public final class Chunk {
     floor = header.number();
     rows = header.natural();
     sourcesPerRow = header.natural();
-    members = Members.read(blob, header);
-    stores = members.stores();
-    hasStaged = members.staged().length > 0;
+    rowSources = RowSources.read(blob, header);
+    stores = rowSources.stores();
+    hasStaged = rowSources.staged().length > 0;
     keys = new KeyDirectory(blob, header);
     values = Codebook.read(blob, header);
     bias = header.natural();
     fields = blob.address() + header.number();
     starts = header.bool() ? ListStarts.read(blob, header) : null;
-    memberWidth = members.codes().width();
+    memberWidth = rowSources.codes().width();
     width = values.width() + memberWidth;
     longLists = new LongLists(fields, values.width(), memberWidth);
   }
@@ -309,11 +309,11 @@ public final class Chunk {
   /** Takes a change after its floor. One thread at a time. */
   void change(long pair, long time, int source, Sources sources) {
     if (changeCount() == 0) {
-      changedNanos = Clock.nanos();
+      changedNanos = ScaledTime.nanos();
     }
     int code = find(pair);
     if (code != NO_MEMBER
-        && !(Times.isDelete(time) && hasGraph(code, sources.graph(source), sources))) {
+        && !(ChangeOrder.isDelete(time) && hasGraph(code, sources.graph(source), sources))) {
       silent = silent.plus(pair, time, source);
       return;
     }
@@ -329,7 +329,7 @@ public final class Chunk {
   /** The same for many, which are sorted. All count as loud, since finding each would be slow. */
   void change(Entries run) {
     if (changeCount() == 0) {
-      changedNanos = Clock.nanos();
+      changedNanos = ScaledTime.nanos();
     }
     loud = loud.plus(run);
     long[] words = marks;
@@ -358,9 +358,10 @@ public final class Chunk {
   }
 
   private boolean hasGraph(int memberCode, int graph, Sources sources) {
-    int member = members.codes().number(memberCode);
-    int index = members.firstFrom(member, graph, sources);
-    return index < members.size(member) && sources.graph(members.source(member, index)) == graph;
+    int member = rowSources.codes().number(memberCode);
+    int index = rowSources.firstFrom(member, graph, sources);
+    return index < rowSources.size(member)
+        && sources.graph(rowSources.source(member, index)) == graph;
   }
 
   int changeCount() {

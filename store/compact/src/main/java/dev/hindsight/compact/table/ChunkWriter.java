@@ -107,7 +107,7 @@ public final class ChunkWriter {
   }
 
   private Chunk pack() {
-    Members.Writer sets = new Members.Writer(sources);
+    RowSources.Writer sets = new RowSources.Writer(sources);
     buffers.fitRows();
     int[] keys = buffers.keys;
     int[] firstRows = buffers.firstRows;
@@ -136,7 +136,7 @@ public final class ChunkWriter {
     return new Chunk(write(sets, keyCount, count, header));
   }
 
-  private Blob write(Members.Writer sets, int keyCount, int count, Encoder header) {
+  private Blob write(RowSources.Writer sets, int keyCount, int count, Encoder header) {
     int[] keys = buffers.keys;
     int[] firstRows = buffers.firstRows;
     int[] codes = buffers.codes;

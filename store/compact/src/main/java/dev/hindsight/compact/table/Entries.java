@@ -2,7 +2,7 @@ package dev.hindsight.compact.table;
 
 import java.util.Arrays;
 
-/** Inserts and deletes of pairs, each with its source and its {@linkplain Times time}. */
+/** Inserts and deletes of pairs, each with its source and its {@linkplain ChangeOrder time}. */
 final class Entries {
   static final int BYTES_EACH = 2 * Long.BYTES + Integer.BYTES;
 

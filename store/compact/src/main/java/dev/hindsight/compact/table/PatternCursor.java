@@ -24,7 +24,7 @@ public final class PatternCursor implements ShardView.Cursor {
   private static final int MOST_SUBJECTS = 1 << 18;
 
   private final Root root;
-  private final Sight sight;
+  private final Visibility visibility;
   private final TableScan scan;
   private @Nullable Probes probes;
   private Runnable pause = () -> {};
@@ -52,10 +52,10 @@ public final class PatternCursor implements ShardView.Cursor {
   private long steps;
   private int predicateAtHand;
 
-  public PatternCursor(Root root, Sight sight) {
+  public PatternCursor(Root root, Visibility visibility) {
     this.root = root;
-    this.sight = sight;
-    scan = new TableScan(root.table(Tables.OF_GRAPHS), sight, () -> pause.run());
+    this.visibility = visibility;
+    scan = new TableScan(root.table(Tables.OF_GRAPHS), visibility, () -> pause.run());
   }
 
   @Override
@@ -112,7 +112,7 @@ public final class PatternCursor implements ShardView.Cursor {
       int @Nullable [] objectColumn,
       int from,
       int size) {
-    probes = probes == null ? new Probes(sight, () -> scan) : probes;
+    probes = probes == null ? new Probes(visibility, () -> scan) : probes;
     int number = numberOf(pattern[1]);
     if (number < 0) {
       probes.clear();
@@ -199,7 +199,7 @@ public final class PatternCursor implements ShardView.Cursor {
   /** Null unless asking about each is quicker than passing over the rows of other graphs. */
   private int @Nullable [] subjectsIfFew(int[] inGraphs) {
     for (int graph : inGraphs) {
-      if (!sight.sources().isIndexed(graph)) {
+      if (!visibility.sources().isIndexed(graph)) {
         return null;
       }
     }

@@ -26,7 +26,7 @@ public final class Probes implements ShardView.Stretch {
   /** So many look-ups in one chunk bring most of it into the cache. */
   private static final int MANY_ROWS = 2048;
 
-  private final Sight sight;
+  private final Visibility visibility;
   private final Supplier<TableScan> scans;
   private final HashedList constant = new HashedList();
   private @Nullable Table table;
@@ -63,8 +63,8 @@ public final class Probes implements ShardView.Stretch {
   private int lookUps;
   private int entriesRead;
 
-  public Probes(Sight sight, Supplier<TableScan> scans) {
-    this.sight = sight;
+  public Probes(Visibility visibility, Supplier<TableScan> scans) {
+    this.visibility = visibility;
     this.scans = scans;
   }
 
@@ -129,7 +129,7 @@ public final class Probes implements ShardView.Stretch {
     }
     int index = in.indexOf(Pairs.of(least, 0));
     Chunk chunk = in.chunks[index];
-    if (!in.reaches(index, most) || !sight.seesAll(chunk)) {
+    if (!in.reaches(index, most) || !visibility.seesAll(chunk)) {
       return false;
     }
     touched += chunk.touch();
@@ -182,7 +182,7 @@ public final class Probes implements ShardView.Stretch {
       long bit = index < Long.SIZE ? 1L << index : 0;
       chunks[entry] = in.chunks[index];
       touched += chunks[entry].touch();
-      boolean seesAll = (seen & bit) != 0 || sight.seesAll(chunks[entry]);
+      boolean seesAll = (seen & bit) != 0 || visibility.seesAll(chunks[entry]);
       seen |= seesAll ? bit : 0;
       counts[entry] = seesAll && (valued || !in.continues(index, keys[entry])) ? 0 : IRREGULAR;
     }

@@ -67,7 +67,7 @@ public final class Table {
     long mask = 0;
     for (int i = 0; i < chunks.length; i++) {
       rowsBefore[i + 1] = rowsBefore[i] + chunks[i].rows;
-      mask |= chunks[i].members.stores();
+      mask |= chunks[i].rowSources.stores();
     }
     stores = mask;
   }
@@ -156,7 +156,7 @@ public final class Table {
                       : rows.read(keys, unused, codes, 0, keys.length))
               > 0; ) {
         IntStream.range(0, count)
-            .filter(row -> isAllWanted || isIn(chunk.members, codes[row], wanted, sources))
+            .filter(row -> isAllWanted || isIn(chunk.rowSources, codes[row], wanted, sources))
             .forEach(row -> action.accept(keys[row]));
       }
       chunk.forEachChange(
@@ -170,10 +170,10 @@ public final class Table {
     }
   }
 
-  private static boolean isIn(Members members, int code, long wanted, Sources sources) {
-    int member = members.codes().number(code);
-    return IntStream.range(0, members.size(member))
-        .anyMatch(at -> sources.isIn(members.source(member, at), wanted));
+  private static boolean isIn(RowSources rowSources, int code, long wanted, Sources sources) {
+    int member = rowSources.codes().number(code);
+    return IntStream.range(0, rowSources.size(member))
+        .anyMatch(at -> sources.isIn(rowSources.source(member, at), wanted));
   }
 
   /** Without the rows of chunks that have none of some stores. */

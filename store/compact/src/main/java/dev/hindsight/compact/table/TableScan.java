@@ -19,7 +19,7 @@ public final class TableScan {
   /** An estimate looks at no more chunks one by one, though a large table has thousands. */
   private static final int MOST_CHUNKS_COUNTED = 8;
 
-  private final Sight sight;
+  private final Visibility visibility;
   private final Runnable pause;
   private final Entries named = new Entries(0);
   private final Entries ofPair = new Entries(0);
@@ -71,8 +71,8 @@ public final class TableScan {
   private int unpaused;
 
   /** The pause runs after every few hundred rows that it examines one by one. */
-  public TableScan(Table any, Sight sight, Runnable pause) {
-    this.sight = sight;
+  public TableScan(Table any, Visibility visibility, Runnable pause) {
+    this.visibility = visibility;
     this.pause = pause;
     table = any;
     chunk = any.chunks[0];
@@ -180,7 +180,7 @@ public final class TableScan {
     pace(1);
     chunk = table.chunks[index];
     entered = true;
-    seesAll = sight.seesAll(chunk, graphs);
+    seesAll = visibility.seesAll(chunk, graphs);
     named.size = nextDropped = nextResolved = 0;
     knownMembers = 0;
     graphsMember = Chunk.NO_MEMBER;
@@ -191,8 +191,8 @@ public final class TableScan {
       chunk.silent.collect(low, high, named);
     }
     // Later changes keep coming, and every share must take the same rows for changed.
-    named.keepThrough(sight.now());
-    hasRows = low != high && !sight.seesNone(chunk, graphs);
+    named.keepThrough(visibility.now());
+    hasRows = low != high && !visibility.seesNone(chunk, graphs);
     // The changed rows belong to the first share.
     nextResolved = share == 0 ? 0 : named.size;
     if (hasRows) {
@@ -201,7 +201,7 @@ public final class TableScan {
     } else if (low == high && named.size == 0) {
       take(
           low,
-          sight.resolve(
+          visibility.resolve(
               chunk, chunk.find(low), named, 0, 0, graphs, quads ? Integer.MAX_VALUE : 1));
     }
   }
@@ -251,7 +251,7 @@ public final class TableScan {
     if ((knownMembers & bit) != 0) {
       return (seenMembers & bit) != 0;
     }
-    boolean seen = sight.resolve(chunk, memberCode, named, 0, 0, graphs, 1) > 0;
+    boolean seen = visibility.resolve(chunk, memberCode, named, 0, 0, graphs, 1) > 0;
     knownMembers |= bit;
     seenMembers = seen ? seenMembers | bit : seenMembers & ~bit;
     return seen;
@@ -264,7 +264,7 @@ public final class TableScan {
       pair = own;
       graphAt = 0;
     } else {
-      take(own, sight.resolve(chunk, memberCode, named, 0, 0, graphs, Integer.MAX_VALUE));
+      take(own, visibility.resolve(chunk, memberCode, named, 0, 0, graphs, Integer.MAX_VALUE));
       graphsMember = memberCode;
     }
   }
@@ -282,11 +282,11 @@ public final class TableScan {
       ofPair.size = 0;
       ofPair.merge(named, from, nextResolved);
       chunk.silent.collect(own, own, ofPair);
-      take(own, sight.resolve(chunk, memberCode, ofPair, 0, ofPair.size, graphs, 1));
+      take(own, visibility.resolve(chunk, memberCode, ofPair, 0, ofPair.size, graphs, 1));
     } else {
       take(
           own,
-          sight.resolve(
+          visibility.resolve(
               chunk, memberCode, named, from, nextResolved, graphs, quads ? Integer.MAX_VALUE : 1));
     }
     return memberCode != Chunk.NO_MEMBER;
@@ -302,7 +302,7 @@ public final class TableScan {
     }
     pairGraphs = pairGraphs.length < found ? new int[found] : pairGraphs;
     for (int i = 0; i < found; i++) {
-      pairGraphs[i] = sight.sources().graph(sight.found[i]);
+      pairGraphs[i] = visibility.sources().graph(visibility.found[i]);
     }
     Arrays.sort(pairGraphs, 0, found);
     for (int i = 1; i < found; i++) {
@@ -342,7 +342,7 @@ public final class TableScan {
   /** The chunk that a scan of all keys was restricted to, if all of it is to be read. */
   ShardView.@Nullable Block block() {
     Chunk whole = table.chunks[index];
-    return shares == 1 && sight.seesAll(whole, graphs) ? new ChunkBlock(whole, this) : null;
+    return shares == 1 && visibility.seesAll(whole, graphs) ? new ChunkBlock(whole, this) : null;
   }
 
   /** See {@link ShardView.Block#changes}. */
@@ -408,7 +408,7 @@ public final class TableScan {
           && lastIndex - at > MOST_CHUNKS_COUNTED
           && !quads
           && graphs == null
-          && sight.seesStoresOf(table)) {
+          && visibility.seesStoresOf(table)) {
         count += table.mostRows(at, lastIndex);
         at = lastIndex;
       }
@@ -419,14 +419,15 @@ public final class TableScan {
             memberCode == Chunk.NO_MEMBER
                 ? 0
                 : quads
-                    ? Math.min(mostEach, each.members.size(each.members.codes().number(memberCode)))
+                    ? Math.min(
+                        mostEach, each.rowSources.size(each.rowSources.codes().number(memberCode)))
                     : 1;
-      } else if (!sight.seesNone(each, graphs)) {
+      } else if (!visibility.seesNone(each, graphs)) {
         rows.seek(each, Pairs.key(low), Pairs.key(high));
         count += rows.skip(Long.MAX_VALUE) * Math.min(mostEach, each.sourcesPerRow);
       }
       count += mayBeChanged(each) ? each.loud.count(low, high) : 0;
-      count += quads || sight.seesNone(each, graphs) ? each.silent.count(low, high) : 0;
+      count += quads || visibility.seesNone(each, graphs) ? each.silent.count(low, high) : 0;
     }
     return count;
   }

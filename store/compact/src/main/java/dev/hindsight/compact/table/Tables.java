@@ -141,7 +141,7 @@ public final class Tables {
     root.table(number).change(pair, time, source, sources);
     root.keyFilters.add(number, Pairs.key(pair));
     changeCount = changeCount + 1;
-    if (!Times.isDelete(time)) {
+    if (!ChangeOrder.isDelete(time)) {
       watchers.written(number, pair, source);
     }
   }
@@ -152,8 +152,8 @@ public final class Tables {
     for (Load.Deferred deferred : takeDeferred(load)) {
       Entries run = deferred.run();
       for (int at = 0; at < run.size; at++) {
-        boolean inserts = !Times.isDelete(run.times[at]);
-        run.times[at] = Times.ofChange(version, inserts);
+        boolean inserts = !ChangeOrder.isDelete(run.times[at]);
+        run.times[at] = ChangeOrder.ofChange(version, inserts);
         if (inserts) {
           watchers.written(deferred.number(), run.pairs[at], run.sources[at]);
         }
@@ -193,7 +193,7 @@ public final class Tables {
       run.set(
           run.size++,
           rows.pairs[row],
-          Times.ofChange(0, !sources.subtracts(source)),
+          ChangeOrder.ofChange(0, !sources.subtracts(source)),
           sources.plain(source));
     }
     load.defer(number, run);
@@ -284,7 +284,7 @@ public final class Tables {
         new ChunkWriter(table.fences[index], floor, usualRows, sources, allocator, buffers);
     Table.Span span;
     try {
-      new Fold(old, new Sight(sources, floor, stores), added, from, to, out).run();
+      new Compaction(old, new Visibility(sources, floor, stores), added, from, to, out).run();
       span = out.finish();
     } catch (RuntimeException | Error failure) {
       out.abandon();
@@ -293,8 +293,8 @@ public final class Tables {
     spareBuffers.set(new SoftReference<>(buffers));
     Table fresh = new Table(table.predicate, span);
     Changes.Visitor carry = (pair, time, source) -> fresh.change(pair, time, source, sources);
-    long carried = Times.after(applied);
-    old.forEachChange(Times.after(floor), carried, carry);
+    long carried = ChangeOrder.after(applied);
+    old.forEachChange(ChangeOrder.after(floor), carried, carry);
     synchronized (this) {
       old.forEachChange(carried, Long.MAX_VALUE, carry);
       Chunk first = span.chunks()[0];
@@ -353,7 +353,7 @@ public final class Tables {
       Table table = root.table(number);
       int index = table.indexOf(pair);
       Chunk chunk = table.chunks[index];
-      if ((chunk.members.stores() & stores) != 0 || chunk.changeCount() > 0) {
+      if ((chunk.rowSources.stores() & stores) != 0 || chunk.changeCount() > 0) {
         rewrite(number, index, ~stores, new Rows(), 0, 0);
       }
       return index + 1 < table.chunks.length ? table.fences[index + 1] : -1;
@@ -434,7 +434,7 @@ public final class Tables {
         Encoder changes = new Encoder();
         chunk.forEachChange(
             0,
-            Times.after(version),
+            ChangeOrder.after(version),
             (pair, time, source) -> changes.fixed(pair).number(time).number(source));
         out.record(changes);
       }

@@ -4,8 +4,8 @@
  * later changes beside them until those are folded in.
  *
  * <p>A pair is one row, however many graphs have it. The row's member names its sources, and a
- * {@code Sight} says which of those a reader sees. So rights, {@code FROM}, clears, and loads that
- * are merged in before they commit are one mechanism.
+ * {@code Visibility} says which of those a reader sees. So rights, {@code FROM}, clears, and loads
+ * that are merged in before they commit are one mechanism.
  */
 @NullMarked
 package dev.hindsight.compact.table;

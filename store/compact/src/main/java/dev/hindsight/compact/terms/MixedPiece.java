@@ -2,7 +2,7 @@ package dev.hindsight.compact.terms;
 
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
-import dev.hindsight.compact.memory.Sequence;
+import dev.hindsight.compact.memory.PackedSequence;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
@@ -19,13 +19,13 @@ final class MixedPiece extends Piece {
   private final Piece exceptions;
 
   /** The number that each exception has in this piece. */
-  private final Sequence places;
+  private final PackedSequence places;
 
   MixedPiece(Blob blob, Decoder header, Symbols symbols) {
     super(blob, header.natural());
     regular = Piece.of(blob, header, symbols);
     exceptions = Piece.of(blob, header, symbols);
-    places = Sequence.read(blob, header);
+    places = PackedSequence.read(blob, header);
   }
 
   @Override
@@ -84,6 +84,6 @@ final class MixedPiece extends Piece {
     header.number(Kind.MIXED.ordinal()).number(to - from);
     new NumberPiece.Writer().write(regular, 0, regular.count, out, header);
     TextPiece.write(exceptions, 0, exceptions.count, matcher, out, header);
-    Sequence.write(i -> places[i], places.length, out, header);
+    PackedSequence.write(i -> places[i], places.length, out, header);
   }
 }

@@ -2,7 +2,7 @@ package dev.hindsight.compact.terms;
 
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
-import dev.hindsight.compact.memory.Sequence;
+import dev.hindsight.compact.memory.PackedSequence;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
@@ -41,14 +41,14 @@ final class NumberPiece extends Piece {
   private final byte[] digits;
 
   private final long first;
-  private final @Nullable Sequence numbers;
+  private final @Nullable PackedSequence numbers;
 
   NumberPiece(Blob blob, Decoder header) {
     super(blob, header.natural());
     template = header.bytes();
     digits = header.bytes();
     first = header.number();
-    numbers = header.bool() ? Sequence.read(blob, header) : null;
+    numbers = header.bool() ? PackedSequence.read(blob, header) : null;
   }
 
   @Override
@@ -186,7 +186,7 @@ final class NumberPiece extends Piece {
       header.number(Kind.NUMBER.ordinal()).number(to - from).bytes(template).bytes(digits);
       header.number(first).bool(hasGaps);
       if (hasGaps) {
-        Sequence.write(numbers, to - from, out, header);
+        PackedSequence.write(numbers, to - from, out, header);
       }
     }
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.compact.memory.PackedSequence;
 import dev.hindsight.compact.memory.ReadAhead;
-import dev.hindsight.compact.memory.Sequence;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
@@ -56,7 +56,7 @@ public final class TermMerge implements AutoCloseable {
   /** One source's ids, by ordinal. They last until they are freed, or the merge is closed. */
   public static final class Ids {
     /** By page. */
-    private final Sequence[] pages;
+    private final PackedSequence[] pages;
 
     private final List<Blob> blobs = new ArrayList<>();
     private final Allocator memory;
@@ -66,7 +66,7 @@ public final class TermMerge implements AutoCloseable {
     private Ids(int terms, Allocator memory) {
       this.memory = memory;
       count = terms;
-      pages = new Sequence[(terms >>> PAGE_BITS) + 1];
+      pages = new PackedSequence[(terms >>> PAGE_BITS) + 1];
     }
 
     public void free() {
@@ -351,7 +351,7 @@ public final class TermMerge implements AutoCloseable {
       found[place] = number;
       if (place == found.length - 1 || at == count) {
         Encoder header = new Encoder();
-        Sequence.write(index -> found[index], place + 1, out, header);
+        PackedSequence.write(index -> found[index], place + 1, out, header);
         blobs[(at - 1) / NUMBERS_PER_BLOB] = out.finish(header, scratch);
         workers.checkCancelled().run();
       }
@@ -436,7 +436,7 @@ public final class TermMerge implements AutoCloseable {
       int end = starts[range + 1][source];
       for (int next = 0; ordinal < end; next++) {
         Blob blob = numbers[range][source][next];
-        Sequence found = Sequence.read(blob, blob.header());
+        PackedSequence found = PackedSequence.read(blob, blob.header());
         for (int i = 0; i < NUMBERS_PER_BLOB && ordinal < end; i++, ordinal++) {
           int id = (int) found.get(i);
           if (id < 0) {
@@ -450,10 +450,10 @@ public final class TermMerge implements AutoCloseable {
           page[place] = id;
           if (place == page.length - 1 || ordinal == last) {
             Encoder header = new Encoder();
-            Sequence.write(index -> page[index], place + 1, out, header);
+            PackedSequence.write(index -> page[index], place + 1, out, header);
             Blob packed = out.finish(header, idMemory);
             own.blobs.add(packed);
-            own.pages[ordinal >>> PAGE_BITS] = Sequence.read(packed, packed.header());
+            own.pages[ordinal >>> PAGE_BITS] = PackedSequence.read(packed, packed.header());
           }
         }
         scratch.free(blob);

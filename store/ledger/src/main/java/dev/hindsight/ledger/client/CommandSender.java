@@ -197,7 +197,7 @@ public final class CommandSender {
     departing = true;
     // Or all that may be open would leave at once, and the next would wait for a whole commit.
     long dueMicros = sentMicros + Math.max(gapMicros, GAP_MICROS_PER_OPEN_BUNCH * openAt(route));
-    home.after(Math.max(0, dueMicros - home.nowMicros()), this::depart);
+    home.afterMicros(Math.max(0, dueMicros - home.nowMicros()), this::depart);
   }
 
   private long openAt(CommandTarget to) {
@@ -344,7 +344,7 @@ public final class CommandSender {
   private void keepTicking() {
     if (!ticking) {
       ticking = true;
-      home.after(TICK_MILLIS * 1_000, this::tick);
+      home.afterMicros(TICK_MILLIS * 1_000, this::tick);
     }
   }
 

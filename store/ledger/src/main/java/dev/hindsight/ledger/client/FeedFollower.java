@@ -1,16 +1,16 @@
 package dev.hindsight.ledger.client;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.History;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.protocol.Introduction;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberIdentity;
-import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Scheduler;
+import dev.hindsight.ledger.protocol.TimelineHeader;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ final class FeedFollower {
    * @param era the one that the sender is in
    */
   record Answer(
-      long paceNanos, Introduction sender, long known, long era, MemberIdentity identity) {}
+      long paceNanos, TimelineHeader sender, long known, long era, MemberIdentity identity) {}
 
   /** Hears on the follower's thread. */
   interface Observer {
@@ -142,7 +142,7 @@ final class FeedFollower {
   }
 
   /** A round's question. */
-  static byte[] question(Offset offset, boolean wantsTail, News writeBack) {
+  static byte[] question(Offset offset, boolean wantsTail, CommitBatch writeBack) {
     return writeBack.encode(offset.encode(LedgerRequest.READ.begin()).bool(wantsTail)).toBytes();
   }
 
@@ -158,16 +158,16 @@ final class FeedFollower {
   }
 
   private Answer take(Parent from, Offset asked, long paceNanos, Decoder in, boolean isRound) {
-    Introduction sender = Introduction.read(in);
+    TimelineHeader sender = TimelineHeader.read(in);
     if (!followed.accepts(sender)) {
       throw new HindsightException(
           ErrorCode.NOT_READY, from.node + " lacks commits that this node has seen");
     }
-    News news = News.decode(in);
+    CommitBatch batch = CommitBatch.decode(in);
     MemberIdentity identity =
         isRound && in.hasMore() ? MemberIdentity.decode(in) : MemberIdentity.first(from.node);
     if (from.isRelay) {
-      confirm(news.known());
+      confirm(batch.known());
     }
     // A whole catalog follows the version that the sender could not go on from. A catalog that has
     // since got further may need no jump, which would cost its listeners all that they keep.
@@ -176,10 +176,14 @@ final class FeedFollower {
         && sender.version() > followed.version()) {
       followed.jumpTo(Catalog.decode(in));
     }
-    followed.follow(asked, news);
-    History history = sender.history();
+    followed.follow(asked, batch);
+    Timeline timeline = sender.timeline();
     return new Answer(
-        paceNanos, sender, news.known(), history == null ? asked.era() : history.era(), identity);
+        paceNanos,
+        sender,
+        batch.known(),
+        timeline == null ? asked.era() : timeline.era(),
+        identity);
   }
 
   /** Takes a node that has just served a round as the parent. */
@@ -223,7 +227,7 @@ final class FeedFollower {
     }
     if (!wants.isEmpty() && !ticking) {
       ticking = true;
-      home.after(TICK_MICROS, this::tick);
+      home.afterMicros(TICK_MICROS, this::tick);
     }
     if (fetches.values().stream().anyMatch(fetch -> ticks - fetch.sentTick < PATIENCE_TICKS)) {
       return;
@@ -251,7 +255,8 @@ final class FeedFollower {
     List<Want> ended = wants.stream().filter(over).toList();
     wants.removeAll(ended);
     // Later, since a round that goes on may come straight back here.
-    ended.forEach(want -> home.after(0, () -> want.complete(want.version <= followed.version())));
+    ended.forEach(
+        want -> home.afterMicros(0, () -> want.complete(want.version <= followed.version())));
   }
 
   private void ask(Parent node, boolean urgent) {
@@ -273,7 +278,7 @@ final class FeedFollower {
                 .toBytes(),
             CALL_TIMEOUT_MILLIS)
         .thenApply(reply -> blocks(node, request.offset, reply))
-        .whenComplete((answer, _) -> home.after(0, () -> returned(request, answer)));
+        .whenComplete((answer, _) -> home.afterMicros(0, () -> returned(request, answer)));
   }
 
   private void returned(Request request, @Nullable Answer answer) {
@@ -300,7 +305,7 @@ final class FeedFollower {
   private void seekParent(int left) {
     if (left > 0 && !seeking && parent == null && followed.replays() && !closed) {
       seeking = true;
-      home.after(
+      home.afterMicros(
           ORPHAN_MICROS,
           () -> {
             seeking = false;

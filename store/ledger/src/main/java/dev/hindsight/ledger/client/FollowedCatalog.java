@@ -5,10 +5,10 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.ledger.CommitListener;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.Feed;
-import dev.hindsight.ledger.protocol.Introduction;
-import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Offset;
+import dev.hindsight.ledger.protocol.TimelineHeader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -50,12 +50,12 @@ public final class FollowedCatalog {
   }
 
   /** Whether the sender's versions may be followed. */
-  boolean accepts(Introduction sender) {
+  boolean accepts(TimelineHeader sender) {
     Catalog current = catalog;
     return current == null || sender.agreesWith(current);
   }
 
-  News after(long version) {
+  CommitBatch after(long version) {
     return feed.after(version);
   }
 
@@ -79,19 +79,19 @@ public final class FollowedCatalog {
   }
 
   /** Applies the blocks that were sent for an offset, as far as they go on from the catalog. */
-  void follow(Offset asked, News news) {
-    if (!news.blocks().isEmpty()) {
-      apply(asked, news);
+  void follow(Offset asked, CommitBatch batch) {
+    if (!batch.blocks().isEmpty()) {
+      apply(asked, batch);
     }
   }
 
-  private synchronized void apply(Offset asked, News news) {
+  private synchronized void apply(Offset asked, CommitBatch batch) {
     Catalog before = catalog;
     if (before == null || !asked.sharesEra(before)) {
       return;
     }
     Catalog current = before;
-    for (Change change : news.after(before.version())) {
+    for (Change change : batch.after(before.version())) {
       current = current.apply(change);
 
       for (CommitListener listener : listeners) {
@@ -102,7 +102,7 @@ public final class FollowedCatalog {
       for (CommitListener listener : listeners) {
         endBlock(listener, current);
       }
-      feed.learn(new News(current.version(), news.blocks()));
+      feed.learn(new CommitBatch(current.version(), batch.blocks()));
       catalog = current;
     }
   }

@@ -73,7 +73,7 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
     Catalog latest = ledger.latest();
     if (latest != null && latest.level() >= Release.SECOND_LEVEL) {
       CompletableFuture<?> saved = raise(HighWaterMark.of(latest));
-      long era = latest.history().era();
+      long era = latest.timeline().era();
       if (registeredEra != era && registering.isDone()) {
         registering =
             saved
@@ -81,7 +81,7 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
                 .thenAccept(outcome -> registeredEra = outcome instanceof Outcome.Done ? era : 0);
       }
     }
-    home.after(STEP_MICROS, () -> follow(ledger));
+    home.afterMicros(STEP_MICROS, () -> follow(ledger));
   }
 
   /** A write is acknowledged only once this has completed. It never fails. */
@@ -123,7 +123,7 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
       CompletableFuture<Boolean> ended = new CompletableFuture<>();
       saving = ended;
       saveIsQueued = true;
-      home.after(STALL_MICROS, () -> ended.complete(false));
+      home.afterMicros(STALL_MICROS, () -> ended.complete(false));
       disk.execute(() -> ended.complete(write(dequeue())));
     }
     return saving;

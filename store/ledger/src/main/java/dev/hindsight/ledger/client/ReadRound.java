@@ -7,9 +7,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.client.FeedFollower.Answer;
 import dev.hindsight.ledger.client.FeedFollower.Parent;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
-import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Offset;
 import java.util.ArrayList;
 import java.util.List;
@@ -184,8 +184,8 @@ final class ReadRound {
     witness.awaited = true;
     witness.questions++;
     Offset offset = follower.offset();
-    News writeBack =
-        witness.known < 0 || chosen == null ? News.NONE : followed.after(witness.known);
+    CommitBatch writeBack =
+        witness.known < 0 || chosen == null ? CommitBatch.NONE : followed.after(witness.known);
     members
         .call(
             witness.parent.node(),

@@ -5,7 +5,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.client.FeedFollower.Answer;
 import dev.hindsight.ledger.client.FeedFollower.Parent;
-import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Scheduler;
 import java.util.Optional;
@@ -94,7 +94,10 @@ final class RelayedRounds {
     Offset offset = follower.offset();
     long confirmedBefore = follower.confirmed();
     return relays
-        .call(relay.node(), FeedFollower.question(offset, true, News.NONE), CALL_TIMEOUT_MILLIS)
+        .call(
+            relay.node(),
+            FeedFollower.question(offset, true, CommitBatch.NONE),
+            CALL_TIMEOUT_MILLIS)
         .whenComplete(
             (_, failure) -> {
               if (failure != null

@@ -123,7 +123,7 @@ public final class Relays {
   private void keepTicking() {
     if (!ticking && !closed && !suspects.isEmpty()) {
       ticking = true;
-      home.after(TICK_MICROS, this::tick);
+      home.afterMicros(TICK_MICROS, this::tick);
     }
   }
 

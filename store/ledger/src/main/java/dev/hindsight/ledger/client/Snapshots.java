@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.UsualTime;
+import dev.hindsight.core.MovingMedian;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.Scheduler;
@@ -60,7 +60,7 @@ public final class Snapshots {
   private final MemberCalls members;
   private final FeedFollower follower;
   private final RelayedRounds rounds;
-  private final UsualTime roundTime = new UsualTime(0);
+  private final MovingMedian roundTime = new MovingMedian(0);
   private final Map<ScheduledExecutorService, Batch> newestBatches = new ConcurrentHashMap<>();
   private final LongAdder enlisted = new LongAdder();
 

@@ -15,7 +15,7 @@ public final class AsideLogs {
 
   /** Those in a keeper's folder. Each is named for its {@linkplain Fence#log number}. */
   public static List<Path> in(Path keeper) throws IOException {
-    return Journal.numbersIn(folderOf(keeper)).stream()
+    return KeeperLog.numbersIn(folderOf(keeper)).stream()
         .map(number -> folderOf(keeper).resolve(number.toString()))
         .toList();
   }

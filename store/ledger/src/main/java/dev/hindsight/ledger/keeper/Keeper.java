@@ -8,7 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.log.Entry;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
@@ -44,7 +44,7 @@ public final class Keeper implements Network.Handler {
   private static final int ENTRIES_PER_TRY = 256;
 
   private interface Work<T> {
-    T on(Journal journal) throws IOException;
+    T on(KeeperLog keeperLog) throws IOException;
   }
 
   private final Path folder;
@@ -56,7 +56,7 @@ public final class Keeper implements Network.Handler {
   private final long logBytes;
 
   // These belong to the disk's thread.
-  private @Nullable Journal open;
+  private @Nullable KeeperLog open;
   private CompletableFuture<?> copying = CompletableFuture.completedFuture(null);
   private long life;
   private long restsUntilIndex;
@@ -67,7 +67,7 @@ public final class Keeper implements Network.Handler {
   /** Whether a majority of members have named an era since the journal was opened. */
   private volatile boolean unmuted;
 
-  private volatile @Nullable Notes notes;
+  private volatile @Nullable KeeperMetadata metadata;
   private volatile long firstEra = FirstEra.UNKNOWN;
   private volatile long ledgersFirstEra = FirstEra.UNKNOWN;
 
@@ -98,8 +98,8 @@ public final class Keeper implements Network.Handler {
    * Null until its folder is open. The node's replicas serve only the history that these name, and
    * leave the files of a fenced store untouched.
    */
-  public @Nullable Notes notes() {
-    return notes;
+  public @Nullable KeeperMetadata metadata() {
+    return metadata;
   }
 
   /** The {@link FirstEra} of its own files. It is unknown until they are open. */
@@ -114,18 +114,18 @@ public final class Keeper implements Network.Handler {
 
   /** Reads back some of its files. After damage it counts as empty, and the leader refills it. */
   public CompletableFuture<?> scrub() {
-    return notes == null
+    return metadata == null
         ? CompletableFuture.completedFuture(false)
         : onDisk(
-            journal -> {
-              journal.scrub(SCRUB_BYTES);
+            keeperLog -> {
+              keeperLog.scrub(SCRUB_BYTES);
               return true;
             });
   }
 
   /** Opens its folder now, if the ledger has yet to call. */
-  public CompletableFuture<Notes> open() {
-    return onDisk(Journal::notes);
+  public CompletableFuture<KeeperMetadata> open() {
+    return onDisk(KeeperLog::metadata);
   }
 
   @Override
@@ -133,7 +133,7 @@ public final class Keeper implements Network.Handler {
     Decoder in = new Decoder(request);
     LedgerRequest kind = LedgerRequest.of(in);
     return switch (kind) {
-      case KEEP -> keep(Keep.decode(in));
+      case KEEP -> keep(AppendRequest.decode(in));
       case DELIVER -> replicas.deliver(Delivery.decode(in)).thenApply(Keeper::encode);
       case PASS_ON -> Fanout.decode(in).run(network).thenApply(Fanout::encodeAnswer);
       case PING -> {
@@ -143,14 +143,14 @@ public final class Keeper implements Network.Handler {
         yield CompletableFuture.completedFuture(encode(replicas.serving()));
       }
       case PROMISE -> {
-        Notes known = notes;
+        KeeperMetadata known = metadata;
         yield (known == null ? open() : CompletableFuture.completedFuture(known))
             .thenApply(own -> new Encoder().number(own.promise()).toBytes());
       }
-      case SURVEY -> survey(Survey.decode(in));
+      case SURVEY -> survey(StatusRequest.decode(in));
       case READ_LOG -> {
         LogPage.Request page = LogPage.Request.decode(in);
-        yield onDisk(journal -> journal.read(page).toBytes());
+        yield onDisk(keeperLog -> keeperLog.read(page).toBytes());
       }
       default -> throw Decoder.malformed("a keeper takes no request of kind " + kind);
     };
@@ -160,28 +160,28 @@ public final class Keeper implements Network.Handler {
     return new Encoder().ints(shards).toBytes();
   }
 
-  private CompletableFuture<byte[]> survey(Survey survey) {
-    Ancestry running = survey.running();
+  private CompletableFuture<byte[]> survey(StatusRequest statusRequest) {
+    Ancestry running = statusRequest.running();
     return (running == null
             ? CompletableFuture.completedFuture(true)
-            : awaitNaming(survey.era(), FirstEra.UNKNOWN))
+            : awaitNaming(statusRequest.era(), FirstEra.UNKNOWN))
         .thenCompose(_ -> replicas.applied())
         .thenCompose(
             applied ->
                 onDisk(
-                    journal -> {
-                      if (running == null || running.covers(journal.notes().ancestry())) {
-                        journal.promise(survey.era());
+                    keeperLog -> {
+                      if (running == null || running.covers(keeperLog.metadata().ancestry())) {
+                        keeperLog.promise(statusRequest.era());
                       }
-                      return new Report(
-                          journal.notes(), journal.outline(), applied, journal.firstEra());
+                      return new StatusReport(
+                          keeperLog.metadata(), keeperLog.outline(), applied, keeperLog.firstEra());
                     }))
         .thenCompose(
             report ->
                 network.level() < Release.SECOND_LEVEL
                     ? CompletableFuture.completedFuture(report)
                     : replicas.stores().thenApply(report::withStores))
-        .thenApply(Report::toBytes);
+        .thenApply(StatusReport::toBytes);
   }
 
   /** Its disk may have lost a promise, so a deposed ledger's word for its own era is not enough. */
@@ -203,8 +203,8 @@ public final class Keeper implements Network.Handler {
                         .thenCompose(
                             _ ->
                                 onDisk(
-                                    journal -> {
-                                      journal.promise(era);
+                                    keeperLog -> {
+                                      keeperLog.promise(era);
                                       unmuted = true;
                                       return true;
                                     }))
@@ -218,7 +218,7 @@ public final class Keeper implements Network.Handler {
 
   /** If its files are of another cluster than this one, it sets them aside and goes on empty. */
   private CompletableFuture<?> leaveOtherCluster(long cluster) {
-    return onDisk(Journal::firstEra)
+    return onDisk(KeeperLog::firstEra)
         .thenCompose(
             own ->
                 !FirstEra.differ(own, cluster)
@@ -228,10 +228,10 @@ public final class Keeper implements Network.Handler {
                         .thenCompose(
                             _ ->
                                 onDisk(
-                                    journal -> {
-                                      if (journal.firstEra() == own) {
+                                    keeperLog -> {
+                                      if (keeperLog.firstEra() == own) {
                                         try {
-                                          journal.setAllAside();
+                                          keeperLog.setAllAside();
                                         } finally {
                                           forget();
                                         }
@@ -240,83 +240,84 @@ public final class Keeper implements Network.Handler {
                                     })));
   }
 
-  private CompletableFuture<byte[]> keep(Keep keep) {
-    if (trusts(keep.firstEra()) && keep.step() instanceof Keep.Append) {
-      return onDisk(journal -> answer(journal, keep));
+  private CompletableFuture<byte[]> keep(AppendRequest keep) {
+    if (trusts(keep.firstEra()) && keep.step() instanceof AppendRequest.Append) {
+      return onDisk(keeperLog -> answer(keeperLog, keep));
     }
     CompletableFuture<?> prepared = awaitNaming(keep.era(), keep.firstEra());
-    if (keep.step() instanceof Keep.Refill) {
+    if (keep.step() instanceof AppendRequest.Refill) {
       prepared =
           prepared
               .thenCompose(
                   _ ->
                       onDisk(
-                          journal ->
-                              obeys(journal, keep)
-                                  ? copy(journal, keep, keep.leader(), keep.committed())
+                          keeperLog ->
+                              obeys(keeperLog, keep)
+                                  ? copy(keeperLog, keep, keep.leader(), keep.committed())
                                   : copying))
               .thenCompose(copied -> copied);
     }
-    return prepared.thenCompose(_ -> onDisk(journal -> answer(journal, keep)));
+    return prepared.thenCompose(_ -> onDisk(keeperLog -> answer(keeperLog, keep)));
   }
 
-  private byte[] answer(Journal journal, Keep keep) throws IOException {
-    if (obeys(journal, keep)) {
-      obey(journal, keep);
+  private byte[] answer(KeeperLog keeperLog, AppendRequest keep) throws IOException {
+    if (obeys(keeperLog, keep)) {
+      obey(keeperLog, keep);
     }
-    return new Kept(life, journal.notes(), journal.last(), replicas.serving(), replicas.areRead())
+    return new AppendResponse(
+            life, keeperLog.metadata(), keeperLog.last(), replicas.serving(), replicas.areRead())
         .toBytes();
   }
 
-  private boolean obeys(Journal journal, Keep keep) {
+  private boolean obeys(KeeperLog keeperLog, AppendRequest keep) {
     return trusts(keep.firstEra())
-        && keep.era() >= journal.notes().promise()
-        && keep.ancestry().covers(journal.notes().ancestry());
+        && keep.era() >= keeperLog.metadata().promise()
+        && keep.ancestry().covers(keeperLog.metadata().ancestry());
   }
 
-  private void obey(Journal journal, Keep keep) throws IOException {
+  private void obey(KeeperLog keeperLog, AppendRequest keep) throws IOException {
     if (keep.firstEra() != FirstEra.UNKNOWN) {
-      journal.belongTo(keep.firstEra());
+      keeperLog.belongTo(keep.firstEra());
       firstEra = keep.firstEra();
       ledgersFirstEra = keep.firstEra();
     }
-    Notes promised = journal.notes().promising(keep.era());
-    journal.note(journal.outline() == null ? promised.with(keep.ancestry()) : promised);
-    if (journal.notes().ancestry().name() != keep.ancestry().name()) {
+    KeeperMetadata promised = keeperLog.metadata().promising(keep.era());
+    keeperLog.note(keeperLog.outline() == null ? promised.with(keep.ancestry()) : promised);
+    if (keeperLog.metadata().ancestry().name() != keep.ancestry().name()) {
       return;
     }
     if (!keep.lifted().isEmpty()) {
-      journal.note(
-          journal
-              .notes()
+      keeperLog.note(
+          keeperLog
+              .metadata()
               .fencing(
-                  journal.notes().fences().stream()
+                  keeperLog.metadata().fences().stream()
                       .filter(fence -> !keep.lifted().contains(fence))));
     }
-    if (journal.outline() == null || isStale(journal.last(), keep)) {
+    if (keeperLog.outline() == null || isStale(keeperLog.last(), keep)) {
       return;
     }
-    if (keep.step() instanceof Keep.Retire) {
-      journal.retire();
+    if (keep.step() instanceof AppendRequest.Retire) {
+      keeperLog.retire();
       return;
     }
-    if (keep.step() instanceof Keep.Append(Position previous, List<Entry> entries)
+    if (keep.step() instanceof AppendRequest.Append(Position previous, List<Entry> entries)
         && !entries.isEmpty()
-        && previous.equals(journal.last())) {
-      journal.append(entries);
+        && previous.equals(keeperLog.last())) {
+      keeperLog.append(entries);
     }
-    if (journal.last().era() == keep.era()) {
+    if (keeperLog.last().era() == keep.era()) {
       newestWord = keep.committed();
       boolean caughtUp =
-          keep.life() == life && keep.fresh() > 0 && journal.last().index() >= keep.fresh();
-      Notes told = journal.notes().keeping(keep.keeps());
-      journal.note(caughtUp ? told.with(Standing.CURRENT) : told);
-      renewImage(journal, keep);
+          keep.life() == life && keep.fresh() > 0 && keeperLog.last().index() >= keep.fresh();
+      KeeperMetadata told = keeperLog.metadata().keeping(keep.keeps());
+      keeperLog.note(caughtUp ? told.with(LogState.CURRENT) : told);
+      renewImage(keeperLog, keep);
     }
   }
 
   /** Whether it is from a deposed leader, or was long on its way. */
-  private boolean isStale(Position last, Keep keep) {
+  private boolean isStale(Position last, AppendRequest keep) {
     return last.era() == keep.era() && keep.committed() < Math.max(newestWord, last.index());
   }
 
@@ -324,23 +325,23 @@ public final class Keeper implements Network.Handler {
    * All keepers' logs grow alike, so each has its own limit, or all would copy an image at once. A
    * member takes no entry while it makes one, so the leader is asked only if it is alone.
    */
-  private void renewImage(Journal journal, Keep keep) throws IOException {
-    long wanted = journal.wantedImage(logBytes, 1 + 0.5 * life / Long.MAX_VALUE);
-    if (wanted > 0 && journal.last().index() >= restsUntilIndex) {
-      restsUntilIndex = journal.last().index() + ENTRIES_PER_TRY;
+  private void renewImage(KeeperLog keeperLog, AppendRequest keep) throws IOException {
+    long wanted = keeperLog.wantedImage(logBytes, 1 + 0.5 * life / Long.MAX_VALUE);
+    if (wanted > 0 && keeperLog.last().index() >= restsUntilIndex) {
+      restsUntilIndex = keeperLog.last().index() + ENTRIES_PER_TRY;
       List<String> sources =
           members.stream()
               .filter(one -> members.size() == 1 || !one.equals(keep.leader()))
               .toList();
-      copy(journal, keep, sources.get(random.nextInt(sources.size())), wanted);
+      copy(keeperLog, keep, sources.get(random.nextInt(sources.size())), wanted);
     }
   }
 
   /**
    * Fetches a member's log and installs it, unless that is under way. Entries are taken meanwhile.
    */
-  private CompletableFuture<?> copy(Journal target, Keep keep, String member, long leastIndex)
-      throws IOException {
+  private CompletableFuture<?> copy(
+      KeeperLog target, AppendRequest keep, String member, long leastIndex) throws IOException {
     if (copying.isDone()) {
       LogFolder incoming = target.receive();
       copying =
@@ -358,14 +359,14 @@ public final class Keeper implements Network.Handler {
               .thenCompose(
                   whole ->
                       onDisk(
-                          journal -> {
-                            Outline next = incoming.outline();
+                          keeperLog -> {
+                            LogOutline next = incoming.outline();
                             if (whole
-                                && journal == target
+                                && keeperLog == target
                                 && next != null
                                 && next.last().era() == keep.era()
-                                && obeys(journal, keep)) {
-                              install(journal, incoming, keep);
+                                && obeys(keeperLog, keep)) {
+                              install(keeperLog, incoming, keep);
                             } else {
                               incoming.close();
                             }
@@ -376,10 +377,11 @@ public final class Keeper implements Network.Handler {
   }
 
   /** After a failure it is not known which of the two logs counts, so the disk is read again. */
-  private void install(Journal journal, LogFolder incoming, Keep keep) throws IOException {
+  private void install(KeeperLog keeperLog, LogFolder incoming, AppendRequest keep)
+      throws IOException {
     try {
-      newestWord = journal.last().era() == journal.notes().promise() ? newestWord : 0;
-      journal.install(incoming, keep.keeps(), keep.serving());
+      newestWord = keeperLog.last().era() == keeperLog.metadata().promise() ? newestWord : 0;
+      keeperLog.install(incoming, keep.keeps(), keep.serving());
     } catch (IOException | RuntimeException failure) {
       incoming.close();
       forget();
@@ -407,25 +409,25 @@ public final class Keeper implements Network.Handler {
       throw notReady("is stopping");
     }
     if (open == null) {
-      open = new Journal(folder);
+      open = new KeeperLog(folder);
       life = random.nextLong();
       firstEra = open.firstEra();
     }
-    Journal journal = open;
+    KeeperLog keeperLog = open;
     try {
-      return work.on(journal);
+      return work.on(keeperLog);
     } catch (HindsightException failure) {
       if (failure.code() == ErrorCode.CORRUPT) {
         LOG.warn("The keeper starts again: {}", failure.getMessage());
         try {
-          journal.noteLoss();
+          keeperLog.noteLoss();
         } finally {
           forget();
         }
       }
       throw failure;
     } finally {
-      notes = journal.notes();
+      metadata = keeperLog.metadata();
     }
   }
 
@@ -433,7 +435,7 @@ public final class Keeper implements Network.Handler {
   private void forget() throws IOException {
     unmuted = false;
     newestWord = 0;
-    try (Journal _ = open) {
+    try (KeeperLog _ = open) {
       open = null;
     }
   }

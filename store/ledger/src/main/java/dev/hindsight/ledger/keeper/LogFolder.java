@@ -6,8 +6,8 @@ import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.RecordFile;
 import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.LogRecord;
-import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.protocol.LogPage;
 import dev.hindsight.ledger.state.LedgerState;
 import java.io.IOException;
@@ -34,7 +34,7 @@ final class LogFolder implements AutoCloseable {
   private final TreeMap<Long, RecordFile> files = new TreeMap<>();
   private Path folder;
   private @Nullable RecordFile writing;
-  private @Nullable Outline outline;
+  private @Nullable LogOutline outline;
   private long bytes;
   private long imageBytes;
   private long imageIndex;
@@ -46,7 +46,7 @@ final class LogFolder implements AutoCloseable {
   /** Reads a log up to its first damage, which is then as if the disk had been put back. */
   LogFolder(Path folder) throws IOException {
     this.folder = Folders.create(folder);
-    NavigableSet<Long> firsts = Journal.numbersIn(folder);
+    NavigableSet<Long> firsts = KeeperLog.numbersIn(folder);
     try {
       for (long first : firsts) {
         Path path = folder.resolve(Long.toString(first));
@@ -94,7 +94,7 @@ final class LogFolder implements AutoCloseable {
   }
 
   /** Null until it has a whole image. */
-  @Nullable Outline outline() {
+  @Nullable LogOutline outline() {
     return outline;
   }
 
@@ -120,7 +120,7 @@ final class LogFolder implements AutoCloseable {
   /** The same for entries that follow its last, which need not be read back. */
   void appendEntries(List<Entry> entries) throws IOException {
     List<byte[]> records = new ArrayList<>(entries.size());
-    Outline next = requireNonNull(outline);
+    LogOutline next = requireNonNull(outline);
     long more = 0;
     for (Entry entry : entries) {
       next = next.then(entry);

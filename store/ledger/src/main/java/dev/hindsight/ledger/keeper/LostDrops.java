@@ -7,7 +7,7 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Release;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.state.KeptLog;
 import java.io.IOException;
 import java.util.List;
@@ -22,8 +22,8 @@ final class LostDrops {
 
   /** Gives them with their ids in the old log, and none below level 3. It blocks. */
   static List<Store> in(LogFolder old, LogFolder next) throws IOException {
-    Outline own = requireNonNull(old.outline());
-    Outline other = requireNonNull(next.outline());
+    LogOutline own = requireNonNull(old.outline());
+    LogOutline other = requireNonNull(next.outline());
     if (IntStream.range(0, Store.MAX_STORES)
         .allMatch(id -> own.lostIn(other, id, false).isEmpty())) {
       return List.of();

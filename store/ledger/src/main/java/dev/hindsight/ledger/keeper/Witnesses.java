@@ -12,7 +12,7 @@ import java.util.function.Predicate;
  * @param excused nodes that an operator has given up
  */
 public record Witnesses(
-    Map<String, Report> reports, Predicate<Notes> unbroken, List<String> excused) {
+    Map<String, StatusReport> reports, Predicate<KeeperMetadata> unbroken, List<String> excused) {
   /**
    * A keeper that has restarted cannot know whether its disk was put back. So a majority is enough
    * only if none of it has, or if the operator takes that risk. An empty keeper is no part of that
@@ -22,7 +22,7 @@ public record Witnesses(
     if (Roster.isMajority(
         keepers,
         keeper ->
-            has(keeper, notes -> notes.standing() == Standing.EMPTY)
+            has(keeper, metadata -> metadata.logState() == LogState.EMPTY)
                 && !excused.contains(keeper))) {
       return false;
     }
@@ -48,7 +48,7 @@ public record Witnesses(
   }
 
   private boolean hasLog(String keeper) {
-    return answers(keeper) && has(keeper, notes -> notes.standing() != Standing.EMPTY);
+    return answers(keeper) && has(keeper, metadata -> metadata.logState() != LogState.EMPTY);
   }
 
   /** Whether all that are not excused answer, and are a majority. */
@@ -58,11 +58,11 @@ public record Witnesses(
   }
 
   private boolean answers(String keeper) {
-    return has(keeper, notes -> notes.standing() != Standing.RETIRED);
+    return has(keeper, metadata -> metadata.logState() != LogState.RETIRED);
   }
 
-  public boolean has(String node, Predicate<Notes> test) {
-    Report report = reports.get(node);
-    return report != null && test.test(report.notes());
+  public boolean has(String node, Predicate<KeeperMetadata> test) {
+    StatusReport report = reports.get(node);
+    return report != null && test.test(report.metadata());
   }
 }

@@ -41,14 +41,14 @@ final class Acknowledgements {
   private final Map<Integer, Long> confirmed = new HashMap<>();
 
   private final Scheduler home;
-  private final Presence presence;
-  private final Shipping shipping;
+  private final FailureDetector failureDetector;
+  private final LogReplicator replicator;
   private List<Wait> waits = new ArrayList<>();
 
-  Acknowledgements(Scheduler home, Presence presence, Shipping shipping) {
+  Acknowledgements(Scheduler home, FailureDetector failureDetector, LogReplicator replicator) {
     this.home = home;
-    this.presence = presence;
-    this.shipping = shipping;
+    this.failureDetector = failureDetector;
+    this.replicator = replicator;
   }
 
   void synced(String node, int shard, long version) {
@@ -92,7 +92,8 @@ final class Acknowledgements {
           int store = firstLacking(unwritten, result.index(), layout);
           return store < 0
               ? outcome
-              : new Outcome.Unheld(Intake.unreachable(layout, layout.shardsOf(store).getFirst()));
+              : new Outcome.Unheld(
+                  CommandGate.unreachable(layout, layout.shardsOf(store).getFirst()));
         });
   }
 
@@ -120,7 +121,8 @@ final class Acknowledgements {
               && Roster.isMajority(
                   layout.shard(shard).voters(),
                   voter ->
-                      (shipping.reached(voter) >= wait.index && presence.serves(voter, shard))
+                      (replicator.reached(voter) >= wait.index
+                              && failureDetector.serves(voter, shard))
                           || synced.getOrDefault(new Replica(voter, shard), 0L) >= wait.version);
     }
     if (met) {
@@ -137,7 +139,7 @@ final class Acknowledgements {
   private int firstLacking(long stores, long index, Layout layout) {
     for (long rest = stores; rest != 0; rest &= rest - 1) {
       int store = Long.numberOfTrailingZeros(rest);
-      if (shipping.held(store) < index && !Roster.keepersOf(layout, store).isEmpty()) {
+      if (replicator.held(store) < index && !Roster.keepersOf(layout, store).isEmpty()) {
         return store;
       }
     }

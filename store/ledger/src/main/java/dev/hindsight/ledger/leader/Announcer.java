@@ -2,12 +2,12 @@ package dev.hindsight.ledger.leader;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.MemberGuard;
 import dev.hindsight.ledger.protocol.MemberIdentity;
-import dev.hindsight.ledger.protocol.News;
-import dev.hindsight.ledger.protocol.Setup;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,7 +22,8 @@ public final class Announcer {
    * Completes once a majority knows the machine's version. Even an entry with no new version needs
    * this: it may answer a repeat of an earlier write.
    */
-  static CompletableFuture<Boolean> announce(Setup setup, Machine machine, long afterVersion) {
+  static CompletableFuture<Boolean> announce(
+      MemberContext context, LogStateMachine machine, long afterVersion) {
     Encoder request =
         machine
             .feed()
@@ -32,26 +33,26 @@ public final class Announcer {
     byte[] bytes = request.toBytes();
     MemberGuard guard = machine.guard();
     MemberIdentity before = guard.own();
-    return setup
+    return context
         .atHome(
             LogOwner.agree(
-                setup.others().stream()
+                context.others().stream()
                     .map(
                         other ->
                             guard
-                                .call(setup.network(), other, bytes, ANSWER_MILLIS)
+                                .call(context.network(), other, bytes, ANSWER_MILLIS)
                                 .thenApply(_ -> true)),
-                setup.majority() - 1))
+                context.majority() - 1))
         .thenCompose(
             known ->
                 known || guard.own().equals(before)
                     ? CompletableFuture.completedFuture(known)
-                    : announce(setup, machine, afterVersion));
+                    : announce(context, machine, afterVersion));
   }
 
   /** The other end. It reads what follows the era. */
-  public static void hear(Machine machine, Decoder in) {
-    machine.feed().learn(News.decode(in));
+  public static void hear(LogStateMachine machine, Decoder in) {
+    machine.feed().learn(CommitBatch.decode(in));
     for (int store = 0; in.hasMore(); store++) {
       machine.noteHeld(store, in.number());
     }

@@ -12,7 +12,7 @@ import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.keeper.Fanout;
 import dev.hindsight.ledger.protocol.LogOwner;
-import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.protocol.MemberContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -41,10 +41,10 @@ final class Deliveries {
       Delivery.Item item = due.item;
       List<String> passedOn = new ArrayList<>(0);
       for (String node : shard.followers().isEmpty() ? shard.voters() : shard.nodes()) {
-        if (shard.isMirror(node) != toMirrors || presence.isSilent(node)) {
+        if (shard.isMirror(node) != toMirrors || failureDetector.isSilent(node)) {
           continue;
         }
-        if (shipping.keeps(node)) {
+        if (replicator.keeps(node)) {
           mailboxes.add(node, history, item, due.staged);
         } else {
           passedOn.add(node);
@@ -66,28 +66,28 @@ final class Deliveries {
 
   private final Map<Integer, Deque<Due>> unheld = new TreeMap<>();
   private final Mailboxes mailboxes;
-  private final Setup setup;
-  private final Presence presence;
-  private final Shipping shipping;
+  private final MemberContext context;
+  private final FailureDetector failureDetector;
+  private final LogReplicator replicator;
   private final Acknowledgements acknowledgements;
   private final Runnable onNews;
 
   Deliveries(
-      Setup setup,
-      Tick tick,
-      Presence presence,
-      Shipping shipping,
+      MemberContext context,
+      GroupCommitWindow window,
+      FailureDetector failureDetector,
+      LogReplicator replicator,
       Acknowledgements acknowledgements,
       Runnable onNews) {
-    mailboxes = new Mailboxes(setup, shipping, tick);
-    this.setup = setup;
-    this.presence = presence;
-    this.shipping = shipping;
+    mailboxes = new Mailboxes(context, replicator, window);
+    this.context = context;
+    this.failureDetector = failureDetector;
+    this.replicator = replicator;
     this.acknowledgements = acknowledgements;
     this.onNews = onNews;
   }
 
-  void add(Machine.Execution execution, View view) {
+  void add(LogStateMachine.Execution execution, LogView view) {
     Mail toMirrors = new Mail();
     for (int i = 0; i < execution.commands().size(); i++) {
       if (execution.commands().get(i) instanceof Command.Commit write
@@ -107,7 +107,7 @@ final class Deliveries {
             waiting.add(due);
           }
           if (!shard.followers().isEmpty()) {
-            toMirrors.add(shard, due, true, view.catalog().history().name());
+            toMirrors.add(shard, due, true, view.catalog().timeline().name());
           }
         }
       }
@@ -115,7 +115,7 @@ final class Deliveries {
     send(toMirrors, view.layout());
   }
 
-  void advance(View view, long nowMicros) {
+  void advance(LogView view, long nowMicros) {
     if (!unheld.isEmpty()) {
       release(view);
     }
@@ -126,14 +126,17 @@ final class Deliveries {
     mailboxes.close();
   }
 
-  private void release(View view) {
+  private void release(LogView view) {
     Mail mail = new Mail();
     unheld.forEach(
         (store, waiting) -> {
-          while (!waiting.isEmpty() && waiting.element().index <= shipping.held(store)) {
+          while (!waiting.isEmpty() && waiting.element().index <= replicator.held(store)) {
             Due due = waiting.remove();
             mail.add(
-                view.layout().shard(due.item.shard()), due, false, view.catalog().history().name());
+                view.layout().shard(due.item.shard()),
+                due,
+                false,
+                view.catalog().timeline().name());
           }
         });
     unheld.values().removeIf(Deque::isEmpty);
@@ -145,8 +148,8 @@ final class Deliveries {
         shard.voters().stream()
             .filter(
                 voter ->
-                    shipping.reached(voter) >= shipping.held(shard.store())
-                        && presence.serves(voter, shard.id()))
+                    replicator.reached(voter) >= replicator.held(shard.store())
+                        && failureDetector.serves(voter, shard.id()))
             .count();
     List<String> voters = nodes.stream().filter(shard.voters()::contains).toList();
     return new Fanout.Route(
@@ -157,20 +160,20 @@ final class Deliveries {
 
     mail.byStore.forEach(
         (store, fanout) ->
-            presence
+            failureDetector
                 .liveliest(Roster.keepersOf(layout, store).stream())
-                .or(() -> presence.liveliest(shipping.keepers()))
+                .or(() -> failureDetector.liveliest(replicator.keepers()))
                 .ifPresent(carrier -> passOn(carrier, fanout)));
   }
 
   private void passOn(String carrier, Fanout fanout) {
     Map<Integer, Long> last = new HashMap<>();
     fanout.commits().items().forEach(item -> last.put(item.shard(), item.link().version()));
-    setup
+    context
         .atHome(
             LogOwner.keeper(carrier)
                 .call(
-                    setup.network(),
+                    context.network(),
                     fanout.encode(),
                     2 * Fanout.PATIENCE_MILLIS,
                     Fanout::decodeAnswer))
@@ -180,7 +183,7 @@ final class Deliveries {
                   (shard, nodes) ->
                       nodes.forEach(
                           node -> {
-                            presence.synced(node, shard);
+                            failureDetector.synced(node, shard);
                             acknowledgements.synced(node, shard, requireNonNull(last.get(shard)));
                           }));
               onNews.run();

@@ -9,16 +9,16 @@ import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Fence;
-import dev.hindsight.ledger.keeper.Notes;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.ledger.keeper.Standing;
-import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
+import dev.hindsight.ledger.keeper.LogState;
+import dev.hindsight.ledger.keeper.StatusReport;
+import dev.hindsight.ledger.keeper.StatusRequest;
 import dev.hindsight.ledger.keeper.Witnesses;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LogOwner;
-import dev.hindsight.ledger.protocol.Setup;
-import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.ledger.protocol.MemberContext;
+import dev.hindsight.ledger.state.KeeperMembership;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,122 +44,131 @@ final class KeeperChanges {
   /** By waived store. */
   private final Map<Integer, Long> nextSurveyMicros = new HashMap<>();
 
-  private final Setup setup;
-  private final Machine machine;
+  private final MemberContext context;
+  private final LogStateMachine machine;
   private final Proposer proposer;
-  private final Shipping shipping;
+  private final LogReplicator replicator;
   private CompletableFuture<?> unfencing = CompletableFuture.completedFuture(null);
 
-  KeeperChanges(Setup setup, Machine machine, Proposer proposer, Shipping shipping) {
-    this.setup = setup;
+  KeeperChanges(
+      MemberContext context, LogStateMachine machine, Proposer proposer, LogReplicator replicator) {
+    this.context = context;
     this.machine = machine;
     this.proposer = proposer;
-    this.shipping = shipping;
+    this.replicator = replicator;
   }
 
-  void advance(View view) {
-    Keeping keeping = view.keeping();
-    enlisted.keySet().retainAll(keeping.candidates().keySet());
-    keeping
+  void advance(LogView view) {
+    KeeperMembership membership = view.membership();
+    enlisted.keySet().retainAll(membership.candidates().keySet());
+    membership
         .candidates()
         .forEach(
             (node, candidate) -> {
               if (!candidate.caughtUp()
-                  && shipping.reached(node)
+                  && replicator.reached(node)
                       >= enlisted.computeIfAbsent(node, _ -> view.lastIndex())) {
                 propose(new Command.CaughtUp(node));
               }
             });
-    keeping
+    membership
         .handovers()
         .forEach(
             (store, open) -> {
               List<String> heirs = Roster.keepersOf(view.layout(), store);
               if (Stream.of(open.former(), heirs)
                   .allMatch(
-                      some -> Roster.reachedByMajority(some, shipping::reached) >= open.index())) {
+                      some ->
+                          Roster.reachedByMajority(some, replicator::reached) >= open.index())) {
                 propose(new Command.HandedOver(store, open.index()));
               }
             });
-    keeping.waived().forEach((store, sets) -> survey(view.layout().store(store), sets));
-    Map<String, List<Fence>> fences = shipping.fences();
-    if (!fences.isEmpty() || !keeping.fenced().isEmpty()) {
+    membership.waived().forEach((store, sets) -> survey(view.layout().store(store), sets));
+    Map<String, List<Fence>> fences = replicator.fences();
+    if (!fences.isEmpty() || !membership.fenced().isEmpty()) {
       view.layout().liveStores().forEach(store -> weighFences(store, fences, view));
     }
   }
 
-  private void weighFences(Store store, Map<String, List<Fence>> fences, View view) {
+  private void weighFences(Store store, Map<String, List<Fence>> fences, LogView view) {
     Map<String, Position> lost = new TreeMap<>();
     fences.forEach(
         (node, own) ->
             own.stream()
                 .filter(
-                    fence -> fence.store().equals(store.name()) && !Shipping.isLifted(fence, view))
+                    fence ->
+                        fence.store().equals(store.name()) && !LogReplicator.isLifted(fence, view))
                 .forEach(fence -> lost.put(node, fence.lost())));
     if (!lost.isEmpty()) {
       fence(store, lost, view);
-    } else if (view.keeping().fenced().get(store.id()) == Keeping.Fencing.BY_MINORITY
-        && !view.keeping().waived().containsKey(store.id())
+    } else if (view.membership().fenced().get(store.id()) == KeeperMembership.Fencing.BY_MINORITY
+        && !view.membership().waived().containsKey(store.id())
         && Roster.keepersOf(view.layout(), store.id()).stream()
-            .allMatch(keeper -> shipping.reached(keeper) > 0)
+            .allMatch(keeper -> replicator.reached(keeper) > 0)
         && unfencing.isDone()) {
       unfencing =
           proposer.propose(
               new Command.Salvage(
-                  new WriteId(view.catalog().version(), setup.random().nextLong(), 0),
+                  new WriteId(view.catalog().version(), context.random().nextLong(), 0),
                   store.id(),
                   List.of(),
                   false));
     }
   }
 
-  private void fence(Store store, Map<String, Position> lost, View view) {
+  private void fence(Store store, Map<String, Position> lost, LogView view) {
     List<String> keepers = Roster.keepersOf(view.layout(), store.id());
     boolean minority =
         keepers.containsAll(lost.keySet())
             && Roster.isMajority(keepers, keeper -> !lost.containsKey(keeper));
-    Keeping.Fencing now = view.keeping().fenced().get(store.id());
-    if (now != Keeping.Fencing.BY_MAJORITY && !(minority && now == Keeping.Fencing.BY_MINORITY)) {
+    KeeperMembership.Fencing now = view.membership().fenced().get(store.id());
+    if (now != KeeperMembership.Fencing.BY_MAJORITY
+        && !(minority && now == KeeperMembership.Fencing.BY_MINORITY)) {
       propose(new Command.Fence(store.id(), lost.values().iterator().next(), minority));
     }
   }
 
   /** Seals and hears a waived store, as the forced start would have done. */
   private void survey(Store store, List<List<String>> sets) {
-    if (setup.home().nowMicros() < nextSurveyMicros.getOrDefault(store.id(), Long.MIN_VALUE)) {
+    if (context.home().nowMicros() < nextSurveyMicros.getOrDefault(store.id(), Long.MIN_VALUE)) {
       return;
     }
     nextSurveyMicros.put(store.id(), Long.MAX_VALUE);
-    Outline own = machine.view().outline();
-    setup
+    LogOutline own = machine.view().outline();
+    context
         .atHome(
             LogOwner.askAll(
-                setup.network(),
+                context.network(),
                 sets.stream().flatMap(List::stream).distinct().map(LogOwner::keeper),
-                new Survey(own.last().era(), own.ancestry()).encode(),
+                new StatusRequest(own.last().era(), own.ancestry()).encode(),
                 SURVEY_MILLIS,
-                Report::decode))
+                StatusReport::decode))
         .thenAccept(
             reports -> {
-              nextSurveyMicros.put(store.id(), setup.home().nowMicros() + SURVEY_REST_MICROS);
+              nextSurveyMicros.put(store.id(), context.home().nowMicros() + SURVEY_REST_MICROS);
               reports.replaceAll(
-                  (_, report) -> report.isForeignTo(own.firstEra()) ? Report.empty(0) : report);
+                  (_, report) ->
+                      report.isForeignTo(own.firstEra()) ? StatusReport.empty(0) : report);
               if (reports.entrySet().stream()
                   .noneMatch(
-                      each -> shipping.isOvertakenBy(each.getKey(), each.getValue().notes()))) {
+                      each ->
+                          replicator.isOvertakenBy(each.getKey(), each.getValue().metadata()))) {
                 hear(store, sets, reports, machine.view());
               }
             });
   }
 
-  private void hear(Store store, List<List<String>> sets, Map<String, Report> reports, View view) {
+  private void hear(
+      Store store, List<List<String>> sets, Map<String, StatusReport> reports, LogView view) {
     // One that has come over for another store's sake may have been refilled on the way.
-    long waivedIn = requireNonNull(view.keeping().waivedIn().get(store.id()));
-    Predicate<Notes> isFromBefore =
-        notes -> notes.ancestry().name() < waivedIn && descendsFrom(notes.ancestry(), view);
-    Predicate<Notes> unbroken = isFromBefore.and(notes -> notes.standing() == Standing.CURRENT);
+    long waivedIn = requireNonNull(view.membership().waivedIn().get(store.id()));
+    Predicate<KeeperMetadata> isFromBefore =
+        metadata ->
+            metadata.ancestry().name() < waivedIn && descendsFrom(metadata.ancestry(), view);
+    Predicate<KeeperMetadata> unbroken =
+        isFromBefore.and(metadata -> metadata.logState() == LogState.CURRENT);
     Witnesses witnesses = new Witnesses(reports, unbroken, List.of());
-    if (!sets.equals(view.keeping().waived().get(store.id()))
+    if (!sets.equals(view.membership().waived().get(store.id()))
         || !sets.stream()
             .allMatch(
                 keepers -> witnesses.hears(keepers) || reports.keySet().containsAll(keepers))) {
@@ -176,9 +185,9 @@ final class KeeperChanges {
         keeper ->
             witnesses.has(
                     keeper,
-                    notes ->
-                        notes.standing().compareTo(Standing.RESTARTED) <= 0
-                            && isFromBefore.test(notes))
+                    metadata ->
+                        metadata.logState().compareTo(LogState.RESTARTED) <= 0
+                            && isFromBefore.test(metadata))
                 && requireNonNull(reports.get(keeper))
                     .asKeeperOf(store)
                     .lostIn(view.outline(), store.name(), false)
@@ -192,7 +201,7 @@ final class KeeperChanges {
             report
                 .asKeeperOf(store)
                 .lostIn(view.outline(), store.name(), heard)
-                .filter(entry -> !view.keeping().isSalvaged(store.id(), entry))
+                .filter(entry -> !view.membership().isSalvaged(store.id(), entry))
                 .forEach(entry -> lost.put(node, entry)));
     if (!lost.isEmpty()) {
       fence(store, lost, view);
@@ -201,7 +210,7 @@ final class KeeperChanges {
   }
 
   /** A sibling's name may be lower too, and it may have waived the same store. */
-  private static boolean descendsFrom(Ancestry history, View view) {
+  private static boolean descendsFrom(Ancestry history, LogView view) {
     return history.name() == Ancestry.FIRST.name()
         || view.outline().lineage().ends().anyMatch(end -> end.era() == history.name());
   }
@@ -209,8 +218,8 @@ final class KeeperChanges {
   /**
    * Whether its first keepers have yet to get the log. After an upgrade it may have data even so.
    */
-  private static boolean isNew(Store store, View view) {
-    Keeping.Handover open = view.keeping().handovers().get(store.id());
+  private static boolean isNew(Store store, LogView view) {
+    KeeperMembership.Handover open = view.membership().handovers().get(store.id());
     return open != null && open.index() == 1;
   }
 

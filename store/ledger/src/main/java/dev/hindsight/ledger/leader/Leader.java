@@ -11,7 +11,7 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Proposal;
-import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.LedgerState;
 import java.util.ArrayList;
@@ -46,12 +46,12 @@ public final class Leader {
     }
   }
 
-  private final Setup setup;
-  private final Machine machine;
+  private final MemberContext context;
+  private final LogStateMachine machine;
   private final BooleanSupplier leads;
-  private final Intake intake;
+  private final CommandGate commandGate;
   private final Proposer proposer;
-  private final Shipping shipping;
+  private final LogReplicator replicator;
   private final Acknowledgements acknowledgements;
   private final Deliveries deliveries;
   private final KeeperChanges changes;
@@ -69,25 +69,29 @@ public final class Leader {
    * @param onOvertaken is told why the era must end
    */
   public Leader(
-      Setup setup,
-      Machine machine,
+      MemberContext context,
+      LogStateMachine machine,
       Function<Proposal, CompletableFuture<?>> raft,
       BooleanSupplier leads,
       Consumer<String> onOvertaken) {
-    this.setup = setup;
+    this.context = context;
     this.machine = machine;
     this.leads = leads;
-    Tick tick = new Tick();
-    Presence presence = new Presence(setup, tick, this::wake);
-    intake = new Intake(presence);
-    proposer = new Proposer(setup, tick, raft, this::wake, failure -> close(failure.toString()));
-    shipping = new Shipping(setup, machine, tick, presence, proposer, this::wake, onOvertaken);
-    acknowledgements = new Acknowledgements(setup.home(), presence, shipping);
-    deliveries = new Deliveries(setup, tick, presence, shipping, acknowledgements, this::wake);
-    changes = new KeeperChanges(setup, machine, proposer, shipping);
-    tickedMicros = setup.home().nowMicros();
-    machine.onCommit((entry, executions) -> setup.post(() -> committed(entry, executions)));
-    setup.post(this::chores);
+    GroupCommitWindow window = new GroupCommitWindow();
+    FailureDetector failureDetector = new FailureDetector(context, window, this::wake);
+    commandGate = new CommandGate(failureDetector);
+    proposer =
+        new Proposer(context, window, raft, this::wake, failure -> close(failure.toString()));
+    replicator =
+        new LogReplicator(
+            context, machine, window, failureDetector, proposer, this::wake, onOvertaken);
+    acknowledgements = new Acknowledgements(context.home(), failureDetector, replicator);
+    deliveries =
+        new Deliveries(context, window, failureDetector, replicator, acknowledgements, this::wake);
+    changes = new KeeperChanges(context, machine, proposer, replicator);
+    tickedMicros = context.home().nowMicros();
+    machine.onCommit((entry, executions) -> context.post(() -> committed(entry, executions)));
+    context.post(this::chores);
   }
 
   public boolean isOpen() {
@@ -106,11 +110,11 @@ public final class Leader {
           ErrorCode.OVERLOADED, "too many writes are waiting for the ledger");
     }
     openBytes += bytes;
-    long nowMicros = setup.home().nowMicros();
+    long nowMicros = context.home().nowMicros();
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>(commands.size());
     for (Submitted each : commands) {
       outcomes.add(
-          intake
+          commandGate
               .admit(each.command, nowMicros, machine.view())
               .thenCompose(
                   obstacle ->
@@ -127,10 +131,10 @@ public final class Leader {
   }
 
   /** The repeat of a write that has been executed needs no new entry. */
-  private CompletableFuture<Outcome> turnAway(Command command, Intake.Obstacle obstacle) {
+  private CompletableFuture<Outcome> turnAway(Command command, CommandGate.Obstacle obstacle) {
     boolean late =
         obstacle.mayPass()
-            && setup.network().level() >= Release.SECOND_LEVEL
+            && context.network().level() >= Release.SECOND_LEVEL
             && (command instanceof Command.Commit
                 || command instanceof Command.Abort
                 || command instanceof Command.Recall);
@@ -145,7 +149,7 @@ public final class Leader {
         .thenCompose(
             earlier ->
                 earlier instanceof Outcome.Duplicate first
-                    ? Announcer.announce(setup, machine, machine.catalog().version())
+                    ? Announcer.announce(context, machine, machine.catalog().version())
                         .thenApply(known -> known ? acknowledgements.lessConfirmed(first) : refusal)
                     : CompletableFuture.completedFuture(earlier));
   }
@@ -162,7 +166,7 @@ public final class Leader {
     submit(List.of(new Submitted(command, Codec.command(new Encoder(), command).toBytes())));
   }
 
-  private void committed(Entry entry, List<Machine.Execution> executions) {
+  private void committed(Entry entry, List<LogStateMachine.Execution> executions) {
     if (closed) {
       return;
     }
@@ -171,7 +175,7 @@ public final class Leader {
     advance();
     if (!executions.isEmpty()) {
       announcedHeld = noteHeld();
-      Announcer.announce(setup, machine, executions.getFirst().versionBefore())
+      Announcer.announce(context, machine, executions.getFirst().versionBefore())
           .thenAccept(
               known -> {
                 if (!known) {
@@ -190,7 +194,7 @@ public final class Leader {
       announcedHeld = held;
       announcing = true;
       machine.wakeReaders();
-      Announcer.announce(setup, machine, machine.catalog().version())
+      Announcer.announce(context, machine, machine.catalog().version())
           .thenRun(
               () -> {
                 announcing = false;
@@ -203,7 +207,7 @@ public final class Leader {
   private long noteHeld() {
     long sum = 0;
     for (int store : machine.view().roster().keepers().keySet()) {
-      machine.noteHeld(store, machine.versionAt(shipping.held(store)));
+      machine.noteHeld(store, machine.versionAt(replicator.held(store)));
       sum += machine.held(store);
     }
     return sum;
@@ -213,7 +217,7 @@ public final class Leader {
   private void wake() {
     if (!woken) {
       woken = true;
-      setup.post(
+      context.post(
           () -> {
             woken = false;
             advance();
@@ -228,30 +232,30 @@ public final class Leader {
     if (closed) {
       return;
     }
-    View view = machine.view();
-    long nowMicros = setup.home().nowMicros();
-    shipping.advance(view, nowMicros);
+    LogView view = machine.view();
+    long nowMicros = context.home().nowMicros();
+    replicator.advance(view, nowMicros);
     if (view.hasBegun()) {
-      intake.advance(view);
+      commandGate.advance(view);
       deliveries.advance(view, nowMicros);
       acknowledgements.advance(view.layout());
       changes.advance(view);
     }
-    proposer.advance(view, shipping.settled(), shipping.keeperCount());
+    proposer.advance(view, replicator.settled(), replicator.keeperCount());
   }
 
   private void chores() {
     if (!isOpen()) {
       return;
     }
-    setup.home().after(CHORES_MICROS, this::chores);
+    context.home().afterMicros(CHORES_MICROS, this::chores);
     advance();
     announceHeld();
-    View view = machine.view();
-    if (setup.home().nowMicros() - tickedMicros > TICK_MICROS && view.hasBegun()) {
-      tickedMicros = setup.home().nowMicros();
+    LogView view = machine.view();
+    if (context.home().nowMicros() - tickedMicros > TICK_MICROS && view.hasBegun()) {
+      tickedMicros = context.home().nowMicros();
       if (machine.read(LedgerState::floor).getNow(0L) < view.catalog().version()
-          || !view.keeping().candidates().isEmpty()) {
+          || !view.membership().candidates().isEmpty()) {
         offer(new Command.Tick());
       }
     }
@@ -263,8 +267,8 @@ public final class Leader {
       machine.onCommit((_, _) -> {});
       HindsightException cause =
           new HindsightException(
-              ErrorCode.WRITE_OUTCOME_UNKNOWN, setup.self() + " lost the ledger's lead: " + why);
-      intake.close(cause);
+              ErrorCode.WRITE_OUTCOME_UNKNOWN, context.self() + " lost the ledger's lead: " + why);
+      commandGate.close(cause);
       proposer.close(cause);
       acknowledgements.close();
       deliveries.close();

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.ledger.keeper.Delivery;
 import dev.hindsight.ledger.protocol.LedgerRequest;
-import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.wire.Service;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -42,15 +42,15 @@ final class Mailboxes {
 
   private final Map<String, Mailbox> boxes = new LinkedHashMap<>();
   private final List<Mailbox> filled = new ArrayList<>();
-  private final Setup setup;
-  private final Shipping shipping;
-  private final Tick tick;
+  private final MemberContext context;
+  private final LogReplicator replicator;
+  private final GroupCommitWindow window;
   private long history;
 
-  Mailboxes(Setup setup, Shipping shipping, Tick tick) {
-    this.setup = setup;
-    this.shipping = shipping;
-    this.tick = tick;
+  Mailboxes(MemberContext context, LogReplicator replicator, GroupCommitWindow window) {
+    this.context = context;
+    this.replicator = replicator;
+    this.window = window;
   }
 
   /**
@@ -68,15 +68,16 @@ final class Mailboxes {
   }
 
   /**
-   * @param nowMicros as {@link Shipping#advance} was given it
+   * @param nowMicros as {@link LogReplicator#advance} was given it
    */
   void advance(long nowMicros) {
-    boolean loaded = tick.isLoaded(nowMicros);
+    boolean loaded = window.isLoaded(nowMicros);
     filled.removeIf(
         box -> {
-          Cursor cursor = shipping.cursor(box.node);
-          boolean batched = loaded && cursor != null && cursor.kept != null && !cursor.kept.read();
-          if (batched && box.batched && mayWait(box, requireNonNull(cursor), nowMicros)) {
+          KeeperProgress progress = replicator.cursor(box.node);
+          boolean batched =
+              loaded && progress != null && progress.response != null && !progress.response.read();
+          if (batched && box.batched && mayWait(box, requireNonNull(progress), nowMicros)) {
             return false;
           }
           box.sentMicros = nowMicros;
@@ -85,9 +86,10 @@ final class Mailboxes {
         });
   }
 
-  private static boolean mayWait(Mailbox box, Cursor cursor, long nowMicros) {
+  private static boolean mayWait(Mailbox box, KeeperProgress progress, long nowMicros) {
     // It waits a little longer for an entry to go with.
-    long micros = BATCH_MICROS + (cursor.sentMicros == nowMicros ? 0 : 2 * Tick.SLACK_MICROS);
+    long micros =
+        BATCH_MICROS + (progress.sentMicros == nowMicros ? 0 : 2 * GroupCommitWindow.SLACK_MICROS);
     return !box.awaited
         && box.items.size() < MOST_ITEMS
         && box.bytes < MOST_BYTES
@@ -102,7 +104,7 @@ final class Mailboxes {
     box.bytes = 0;
     box.awaited = false;
     box.batched = batched;
-    setup
+    context
         .network()
         .tell(box.node, Service.KEEPER, delivery.encode(LedgerRequest.DELIVER.begin()).toBytes());
   }

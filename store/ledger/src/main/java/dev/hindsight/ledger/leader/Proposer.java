@@ -11,7 +11,7 @@ import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Packing;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.protocol.Limits;
-import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.state.Codec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -37,8 +37,8 @@ final class Proposer {
   /** By the id of their proposal. */
   private final Map<Long, List<Waiting>> unexecuted = new LinkedHashMap<>();
 
-  private final Setup setup;
-  private final Tick tick;
+  private final MemberContext context;
+  private final GroupCommitWindow window;
   private final Function<Proposal, CompletableFuture<?>> raft;
   private final Runnable onDue;
   private final Consumer<Throwable> onFailure;
@@ -50,13 +50,13 @@ final class Proposer {
   private @Nullable HindsightException closed;
 
   Proposer(
-      Setup setup,
-      Tick tick,
+      MemberContext context,
+      GroupCommitWindow window,
       Function<Proposal, CompletableFuture<?>> raft,
       Runnable onDue,
       Consumer<Throwable> onFailure) {
-    this.setup = setup;
-    this.tick = tick;
+    this.context = context;
+    this.window = window;
     this.raft = raft;
     this.onDue = onDue;
     this.onFailure = onFailure;
@@ -87,26 +87,26 @@ final class Proposer {
   }
 
   /** A mark does not wait for the tick: it is not sent to keepers by itself, so it costs little. */
-  void advance(View view, long settled, int keepers) {
+  void advance(LogView view, long settled, int keepers) {
     if (!lastEntry.isDone()) {
       return;
     }
-    long nowMicros = setup.home().nowMicros();
-    if (!queue.isEmpty() && nowMicros >= tick.dueMicros()) {
+    long nowMicros = context.home().nowMicros();
+    if (!queue.isEmpty() && nowMicros >= window.dueMicros()) {
       List<Waiting> batch = nextBatch();
       int writes =
           (int) batch.stream().filter(one -> one.command instanceof Command.Commit).count();
-      tick.made(
-          queue.isEmpty() ? batch.size() : 0, writes, keepers, setup.home().coreUse(), nowMicros);
+      window.made(
+          queue.isEmpty() ? batch.size() : 0, writes, keepers, context.home().coreUse(), nowMicros);
       commit(batch, view.layout(), settled);
     } else if (nextEntry != null || settled >= view.firstDue()) {
       commit(List.of(), view.layout(), settled);
     } else if (!queue.isEmpty() && !timing) {
       timing = true;
-      setup
+      context
           .home()
-          .after(
-              tick.dueMicros() - nowMicros,
+          .afterMicros(
+              window.dueMicros() - nowMicros,
               () -> {
                 timing = false;
                 onDue.run();
@@ -138,20 +138,20 @@ final class Proposer {
       stores |= next.command.stores(layout);
       reconfigures |= next.command.reconfigures();
     }
-    lastId = setup.random().nextLong();
+    lastId = context.random().nextLong();
     lastEntry = nextEntry == null ? new CompletableFuture<>() : nextEntry;
     nextEntry = null;
     if (!batch.isEmpty()) {
       unexecuted.put(lastId, batch);
     }
 
-    setup
+    context
         .atHome(
             raft.apply(
                 new Proposal(
                     lastId,
                     settled,
-                    setup.timeOfDay().getAsLong(),
+                    context.timeOfDay().getAsLong(),
                     stores,
                     reconfigures,
                     Packing.pack(commands))))
@@ -170,7 +170,7 @@ final class Proposer {
   }
 
   /** Answers an entry's commands, if it is one of this leader's. */
-  void answer(Machine.Execution execution) {
+  void answer(LogStateMachine.Execution execution) {
     List<Waiting> batch =
         requireNonNullElse(unexecuted.remove(execution.entry().content().id()), List.of());
     for (int i = 0; i < batch.size(); i++) {

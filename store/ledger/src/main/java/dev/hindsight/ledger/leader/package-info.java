@@ -1,6 +1,6 @@
 /**
  * A write's way through the ledger. Start at {@link dev.hindsight.ledger.leader.Leader}. All but
- * the {@code Machine} runs on the member's thread.
+ * the {@code LogStateMachine} runs on the member's thread.
  *
  * <pre>
  * Presence     are the nodes up that it needs?

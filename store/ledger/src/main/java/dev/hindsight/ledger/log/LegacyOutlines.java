@@ -15,7 +15,7 @@ public final class LegacyOutlines {
   private LegacyOutlines() {}
 
   /** Of a log that is executed to its end. */
-  public static Outline of(long logName, List<Long> eraNames, long raftIndex, long raftTerm) {
+  public static LogOutline of(long logName, List<Long> eraNames, long raftIndex, long raftTerm) {
     Stream<Position> names =
         Stream.concat(
                 Stream.of(0L), eraNames.stream().skip(Math.max(0, eraNames.size() - NAMED_ERAS)))
@@ -24,15 +24,15 @@ public final class LegacyOutlines {
         new Lineage(
             Stream.concat(Stream.of(Position.NONE), names).toList(),
             new Position(0, raftIndex + 1, raftTerm));
-    return new Outline(Ancestry.FIRST, lineage, raftIndex + 1, Outline.EMPTY.namings());
+    return new LogOutline(Ancestry.FIRST, lineage, raftIndex + 1, LogOutline.EMPTY.namings());
   }
 
   /** Whether one of two has been through the other's last cold start, under the same name. */
-  public static boolean shareAPast(Outline one, Outline other) {
+  public static boolean shareAPast(LogOutline one, LogOutline other) {
     return leadsTo(one, other) || leadsTo(other, one);
   }
 
-  private static boolean leadsTo(Outline earlier, Outline later) {
+  private static boolean leadsTo(LogOutline earlier, LogOutline later) {
     return earlier.lineage().earlier().reversed().stream()
         .limit(1)
         .anyMatch(later.lineage().earlier()::contains);

@@ -21,13 +21,13 @@ public sealed interface LogRecord {
   record Logged(Entry entry) implements LogRecord {}
 
   /** Ends the image. A log that lacks it is worth nothing. */
-  record Seam(Outline outline) implements LogRecord {}
+  record Seam(LogOutline outline) implements LogRecord {}
 
   /** The outline of a log through this record, which is null before the seam. */
-  default @Nullable Outline after(@Nullable Outline before) {
+  default @Nullable LogOutline after(@Nullable LogOutline before) {
     return switch (this) {
       case State _ -> null;
-      case Seam(Outline outline) -> outline;
+      case Seam(LogOutline outline) -> outline;
       case Logged(Entry entry) -> before == null ? null : before.then(entry);
     };
   }
@@ -37,7 +37,7 @@ public sealed interface LogRecord {
     switch (this) {
       case State(byte[] bytes) -> out.number(0).bytes(bytes);
       case Logged(Entry entry) -> entry.encode(out.number(1));
-      case Seam(Outline outline) -> outline.encode(out.number(2));
+      case Seam(LogOutline outline) -> outline.encode(out.number(2));
     }
     return out.toBytes();
   }
@@ -47,7 +47,7 @@ public sealed interface LogRecord {
     return switch (in.natural()) {
       case 0 -> new State(in.bytes());
       case 1 -> new Logged(Entry.decode(in));
-      case 2 -> new Seam(Outline.decode(in));
+      case 2 -> new Seam(LogOutline.decode(in));
       default -> throw Decoder.malformed("unknown record of the kept log");
     };
   }

@@ -1,7 +1,7 @@
 package dev.hindsight.ledger.member;
 
 import dev.hindsight.core.Decoder;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.state.KeptLog;
@@ -24,13 +24,13 @@ public interface Consensus {
    * Replaces what is on disk with an era's first log, which it then gives the machine. The member
    * has no past in that group, so it votes at once.
    */
-  CompletableFuture<Group> found(long era, List<byte[]> image, Machine machine);
+  CompletableFuture<Group> found(long era, List<byte[]> image, LogStateMachine machine);
 
   /**
    * Follows a group that a majority of others run, from an empty log unless the one on disk is of
    * that era. It follows no leader below their highest term, and never votes in it or before.
    */
-  CompletableFuture<Group> join(long era, long highestTerm, Machine machine);
+  CompletableFuture<Group> join(long era, long highestTerm, LogStateMachine machine);
 
   /** Whether the disk has lately taken a write. */
   boolean isWritable();
@@ -48,7 +48,10 @@ public interface Consensus {
     STOPPED
   }
 
-  /** One era's Raft, which gives its {@link Machine} each committed proposal. For any thread. */
+  /**
+   * One era's Raft, which gives its {@link LogStateMachine} each committed proposal. For any
+   * thread.
+   */
   interface Group {
     /** Random. */
     long life();

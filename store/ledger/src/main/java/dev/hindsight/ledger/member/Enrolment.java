@@ -4,10 +4,10 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.MemberGuard;
 import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.ledger.protocol.Setup;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalLong;
@@ -31,14 +31,14 @@ final class Enrolment {
   /** By which the others know this process when they call its name. */
   final long life;
 
-  private final Setup setup;
+  private final MemberContext context;
   private MemberIdentity own;
 
-  Enrolment(Setup setup, long era) {
-    this.setup = setup;
+  Enrolment(MemberContext context, long era) {
+    this.context = context;
     this.era = era;
-    life = setup.random().nextLong();
-    own = MemberIdentity.first(setup.self());
+    life = context.random().nextLong();
+    own = MemberIdentity.first(context.self());
   }
 
   MemberIdentity own() {
@@ -48,10 +48,10 @@ final class Enrolment {
   /** Tries once. If a majority has accepted, it gives the highest term that they then had. */
   CompletableFuture<OptionalLong> ask(List<String> voters, long index) {
     own = own.next(index);
-    return setup
+    return context
         .atHome(
             LogOwner.askAll(
-                setup.network(),
+                context.network(),
                 voters.stream().map(LogOwner::member),
                 own.encode(LedgerRequest.ENROL.begin().number(era).fixed(life)),
                 2 * CALL_BACK_MILLIS,
@@ -63,7 +63,7 @@ final class Enrolment {
     replies.forEach(reply -> own = own.with(reply.sender));
     List<Reply> accepted =
         replies.stream().filter(each -> each.accepted && !each.sender.isOutdatedBy(own)).toList();
-    return accepted.size() < setup.majority() || own.isOutdatedBy(own)
+    return accepted.size() < context.majority() || own.isOutdatedBy(own)
         ? OptionalLong.empty()
         : accepted.stream().mapToLong(Reply::term).max();
   }
@@ -72,16 +72,17 @@ final class Enrolment {
    * The other end, which reads what follows the era. It accepts only the process that it reaches
    * under that name, so an old machine that is turned on again displaces nobody.
    */
-  static CompletableFuture<byte[]> answer(Setup setup, Tenure tenure, Decoder in) {
+  static CompletableFuture<byte[]> answer(MemberContext context, EraState eraState, Decoder in) {
     long life = in.fixed();
     MemberIdentity joiner = MemberIdentity.decode(in);
     return LogOwner.member(joiner.name())
-        .call(setup.network(), LedgerRequest.STATUS.begin(), CALL_BACK_MILLIS, MemberStatus::decode)
+        .call(
+            context.network(), LedgerRequest.STATUS.begin(), CALL_BACK_MILLIS, MemberStatus::decode)
         .thenApply(
             reached -> {
-              MemberGuard guard = tenure.machine.guard();
-              boolean accepted = reached.life() == life && tenure.votes() && guard.enrol(joiner);
-              Encoder reply = new Encoder().bool(accepted).number(tenure.group.term());
+              MemberGuard guard = eraState.machine.guard();
+              boolean accepted = reached.life() == life && eraState.votes() && guard.enrol(joiner);
+              Encoder reply = new Encoder().bool(accepted).number(eraState.group.term());
               return guard.own().encode(reply).toBytes();
             });
   }

@@ -1,7 +1,7 @@
 package dev.hindsight.ledger.member;
 
 import dev.hindsight.ledger.protocol.LogPage;
-import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.protocol.MemberContext;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -40,10 +40,10 @@ final class Images {
   /** By edition, the oldest first. */
   private final SequencedMap<Long, Image> lent = new LinkedHashMap<>();
 
-  private final Setup setup;
+  private final MemberContext context;
 
-  Images(Setup setup) {
-    this.setup = setup;
+  Images(MemberContext context) {
+    this.context = context;
   }
 
   /** Whether a new copy can begin with the newest that is here. */
@@ -58,7 +58,7 @@ final class Images {
             image ->
                 lent.size() >= MOST_KEPT
                     && image.records.isDone()
-                    && setup.home().nowMicros() - image.usedMicros
+                    && context.home().nowMicros() - image.usedMicros
                         > (image.readers > 0 ? PAGE_MICROS : REST_MICROS));
     return lent.size() < MOST_KEPT;
   }
@@ -69,7 +69,7 @@ final class Images {
    */
   CompletableFuture<byte[]> inTurn(
       LogPage.Request request, Supplier<CompletableFuture<byte[]>> serve) {
-    return inTurn(request, serve, setup.home().nowMicros() + IDLE_MICROS);
+    return inTurn(request, serve, context.home().nowMicros() + IDLE_MICROS);
   }
 
   private CompletableFuture<byte[]> inTurn(
@@ -77,10 +77,10 @@ final class Images {
     if (reaches(request.leastIndex())
         || !isFirst(request)
         || hasRoom()
-        || setup.home().nowMicros() > endMicros) {
+        || context.home().nowMicros() > endMicros) {
       return serve.get();
     }
-    return setup.home().delay(POLL_MICROS).thenCompose(_ -> inTurn(request, serve, endMicros));
+    return context.home().delay(POLL_MICROS).thenCompose(_ -> inTurn(request, serve, endMicros));
   }
 
   private static boolean isFirst(LogPage.Request request) {
@@ -89,13 +89,13 @@ final class Images {
 
   /** Takes one that reaches at least this index. */
   void add(long index, CompletableFuture<List<byte[]>> records) {
-    lent.put(setup.random().nextLong(), new Image(index, records, setup.home().nowMicros()));
+    lent.put(context.random().nextLong(), new Image(index, records, context.home().nowMicros()));
   }
 
   /** Takes an era's first log, whose edition is the era. Only its founders get it. */
   void addSeed(long era, List<byte[]> records) {
     lent.putFirst(
-        era, new Image(-1, CompletableFuture.completedFuture(records), setup.home().nowMicros()));
+        era, new Image(-1, CompletableFuture.completedFuture(records), context.home().nowMicros()));
   }
 
   void keepOnly(long edition) {
@@ -111,9 +111,9 @@ final class Images {
     if (image == null) {
       throw LogPage.gone();
     }
-    image.usedMicros = setup.home().nowMicros();
+    image.usedMicros = context.home().nowMicros();
     image.readers += request.cursor() == 0 ? 1 : 0;
-    return (image.records.isDone() ? image.records : setup.atHome(image.records))
+    return (image.records.isDone() ? image.records : context.atHome(image.records))
         .thenApply(
             records -> {
               int from = (int) request.cursor();
@@ -121,7 +121,7 @@ final class Images {
               for (long bytes = 0; to < records.size() && bytes < LogPage.FULL_BYTES; to++) {
                 bytes += records.get(to).length;
               }
-              image.usedMicros = setup.home().nowMicros();
+              image.usedMicros = context.home().nowMicros();
               image.readers -= to == records.size() ? 1 : 0;
               return new LogPage(edition, records.subList(from, to), to == records.size() ? 0 : to)
                   .toBytes();
@@ -129,7 +129,7 @@ final class Images {
   }
 
   void expire() {
-    lent.values().removeIf(image -> setup.home().nowMicros() - image.usedMicros > IDLE_MICROS);
+    lent.values().removeIf(image -> context.home().nowMicros() - image.usedMicros > IDLE_MICROS);
   }
 
   void clear() {

@@ -5,21 +5,21 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
-import dev.hindsight.ledger.keeper.Notes;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.ledger.keeper.Survey;
-import dev.hindsight.ledger.leader.Machine;
-import dev.hindsight.ledger.leader.View;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
+import dev.hindsight.ledger.keeper.StatusReport;
+import dev.hindsight.ledger.keeper.StatusRequest;
+import dev.hindsight.ledger.leader.LogStateMachine;
+import dev.hindsight.ledger.leader.LogView;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.LogRecord;
-import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.MemberGuard;
 import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.start.ColdStart;
 import dev.hindsight.wire.Network;
@@ -61,7 +61,7 @@ public final class Member implements Network.Handler {
   private sealed interface State {}
 
   /** A log from disk. Its state is not kept, since a cold start needs the memory for another. */
-  private record Recovered(Outline outline, List<byte[]> image) {}
+  private record Recovered(LogOutline outline, List<byte[]> image) {}
 
   /** Its log is read from disk when it is first asked for. */
   private static final class Outside implements State {
@@ -79,9 +79,9 @@ public final class Member implements Network.Handler {
   /** Compared by identity. */
   private record Entering(long era, boolean founder) implements State {}
 
-  private record Inside(Tenure tenure) implements State {}
+  private record Inside(EraState eraState) implements State {}
 
-  private final Setup setup;
+  private final MemberContext context;
   private final Consensus consensus;
   private final long recentBytes;
   private final Images images;
@@ -99,36 +99,36 @@ public final class Member implements Network.Handler {
   private boolean closed;
   private String logged = "";
 
-  /** See {@link Machine#RECENT_BYTES}. It does nothing until it is started. */
-  public Member(Setup setup, Consensus consensus, long recentBytes) {
-    if (!setup.members().contains(setup.self())) {
+  /** See {@link LogStateMachine#RECENT_BYTES}. It does nothing until it is started. */
+  public Member(MemberContext context, Consensus consensus, long recentBytes) {
+    if (!context.members().contains(context.self())) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
-          setup.self() + " is not one of the ledger's members " + setup.members());
+          context.self() + " is not one of the ledger's members " + context.members());
     }
-    this.setup = setup;
+    this.context = context;
     this.consensus = consensus;
     this.recentBytes = recentBytes;
-    images = new Images(setup);
-    starter = new Starter(setup, images);
+    images = new Images(context);
+    starter = new Starter(context, images);
   }
 
   public void start() {
-    setup.post(this::step);
+    context.post(this::step);
   }
 
   /** Whether it takes reads and writes, leads or follows a leader, and can write its log. */
   public boolean isSound() {
-    return state instanceof Inside(Tenure tenure) && tenure.isSound();
+    return state instanceof Inside(EraState eraState) && eraState.isSound();
   }
 
   public MemberStatus status() {
     boolean able = consensus.isWritable();
     return switch (state) {
-      case Inside(Tenure it) -> {
-        View view = it.machine.view();
+      case Inside(EraState it) -> {
+        LogView view = it.machine.view();
         yield new MemberStatus(
-            setup.self(),
+            context.self(),
             it.group.life(),
             it.era,
             it.votes(),
@@ -138,13 +138,13 @@ public final class Member implements Network.Handler {
             it.group.term(),
             view.lastIndex(),
             view.catalog().version(),
-            view.keeping().leaving(view.layout()),
+            view.membership().leaving(view.layout()),
             it.state(),
             false);
       }
       case Entering(long era, boolean founder) ->
           new MemberStatus(
-              setup.self(),
+              context.self(),
               0,
               era,
               founder,
@@ -161,7 +161,7 @@ public final class Member implements Network.Handler {
         Enrolment enrolment = outside.enrolment;
         Starter.Wait wait = enrolment == null ? starter.awaited() : ENROLLING;
         yield new MemberStatus(
-            setup.self(),
+            context.self(),
             enrolment == null ? 0 : enrolment.life,
             0,
             false,
@@ -184,7 +184,7 @@ public final class Member implements Network.Handler {
     LedgerRequest kind = LedgerRequest.of(in);
     return switch (kind) {
       case STATUS -> CompletableFuture.completedFuture(status().toBytes());
-      case SURVEY -> atHome(() -> survey(Survey.decode(in).era()));
+      case SURVEY -> atHome(() -> survey(StatusRequest.decode(in).era()));
       case READ_LOG -> {
         LogPage.Request page = LogPage.Request.decode(in);
         yield atHome(() -> images.inTurn(page, () -> lend(page)));
@@ -195,9 +195,10 @@ public final class Member implements Network.Handler {
               () ->
                   starter
                       .obey(
-                          StartOrder.decode(in), state instanceof Inside(Tenure it) && it.isSound())
+                          StartOrder.decode(in),
+                          state instanceof Inside(EraState it) && it.isSound())
                       .thenApply(forced -> new Encoder().bool(forced).toBytes()));
-      default -> tenure().handle(kind, in, request);
+      default -> eraState().handle(kind, in, request);
     };
   }
 
@@ -206,51 +207,51 @@ public final class Member implements Network.Handler {
         .thenComposeAsync(
             _ -> {
               if (closed) {
-                throw setup.notReady("is stopping");
+                throw context.notReady("is stopping");
               }
               return work.get();
             },
-            setup::post);
+            context::post);
   }
 
-  private Tenure tenure() {
-    if (state instanceof Inside(Tenure tenure)) {
-      return tenure;
+  private EraState eraState() {
+    if (state instanceof Inside(EraState eraState)) {
+      return eraState;
     }
     MemberStatus status = status();
     throw status.awaitsStores()
         ? new HindsightException(
             ErrorCode.STORE_UNREACHABLE, "the ledger has started again, and is " + status.state())
-        : setup.notReady("is " + status.state());
+        : context.notReady("is " + status.state());
   }
 
   private void step() {
     if (closed) {
       return;
     }
-    setup.home().after(STEP_MICROS, this::step);
+    context.home().afterMicros(STEP_MICROS, this::step);
     images.expire();
-    if (state instanceof Inside(Tenure tenure)) {
-      if (tenure.group.condition() == Consensus.Condition.STOPPED
-          || tenure.machine.guard().isReplaced()) {
+    if (state instanceof Inside(EraState eraState)) {
+      if (eraState.group.condition() == Consensus.Condition.STOPPED
+          || eraState.machine.guard().isReplaced()) {
         leave();
       } else {
-        tenure.tend();
-        if (tenure.isSound()) {
+        eraState.tend();
+        if (eraState.isSound()) {
           starter.endOverride();
         }
       }
     }
     if (!(state instanceof Entering)
-        && !(state instanceof Inside(Tenure tenure)
-            && tenure.isTrusted()
-            && !tenure.group.leader().isEmpty())) {
+        && !(state instanceof Inside(EraState eraState)
+            && eraState.isTrusted()
+            && !eraState.group.leader().isEmpty())) {
       poll();
     }
     String now = status().state();
     if (!now.equals(logged)) {
       logged = now;
-      LOG.info("The ledger member {} is {}", setup.self(), now);
+      LOG.info("The ledger member {} is {}", context.self(), now);
     }
   }
 
@@ -261,11 +262,11 @@ public final class Member implements Network.Handler {
     }
     polling = true;
     State asking = state;
-    setup
+    context
         .atHome(
             LogOwner.askAll(
-                setup.network(),
-                setup.others().stream().map(LogOwner::member),
+                context.network(),
+                context.others().stream().map(LogOwner::member),
                 LedgerRequest.STATUS.begin(),
                 STATUS_MILLIS,
                 MemberStatus::decode))
@@ -279,13 +280,13 @@ public final class Member implements Network.Handler {
   }
 
   private void weigh(Collection<MemberStatus> others) {
-    long running = MemberStatus.eraOf(others, setup.majority());
+    long running = MemberStatus.eraOf(others, context.majority());
     switch (state) {
-      case Inside(Tenure tenure) -> {
+      case Inside(EraState eraState) -> {
         boolean leftBehind =
-            running != 0 || others.stream().anyMatch(other -> other.era() > tenure.era);
-        boolean stranded = !tenure.isTrusted() && tenure.group.leader().isEmpty();
-        if (running != tenure.era && (leftBehind || stranded)) {
+            running != 0 || others.stream().anyMatch(other -> other.era() > eraState.era);
+        boolean stranded = !eraState.isTrusted() && eraState.group.leader().isEmpty();
+        if (running != eraState.era && (leftBehind || stranded)) {
           leave();
         }
       }
@@ -303,18 +304,18 @@ public final class Member implements Network.Handler {
   }
 
   private boolean isSealed(Outside outside) {
-    return setup.home().nowMicros() < outside.sealedUntilMicros;
+    return context.home().nowMicros() < outside.sealedUntilMicros;
   }
 
   private void enrol(Outside outside, long era, List<MemberStatus> inside) {
     long index = inside.stream().mapToLong(MemberStatus::index).max().orElseThrow();
-    if (setup.network().level() < Release.SECOND_LEVEL) {
+    if (context.network().level() < Release.SECOND_LEVEL) {
       long highestTerm = inside.stream().mapToLong(MemberStatus::term).max().orElseThrow();
-      join(era, highestTerm, MemberIdentity.first(setup.self()).next(index));
+      join(era, highestTerm, MemberIdentity.first(context.self()).next(index));
       return;
     }
     Enrolment begun = outside.enrolment;
-    Enrolment enrolment = begun != null && begun.era == era ? begun : new Enrolment(setup, era);
+    Enrolment enrolment = begun != null && begun.era == era ? begun : new Enrolment(context, era);
     outside.enrolment = enrolment;
     enrolling =
         enrolment
@@ -336,25 +337,26 @@ public final class Member implements Network.Handler {
 
   private CompletableFuture<byte[]> found(long era, String source, long index) {
     if (!(state instanceof Outside outside) || outside.sealedTo != era) {
-      throw setup.notReady("is not sealed to that era");
+      throw context.notReady("is not sealed to that era");
     }
     Entering entering = new Entering(era, true);
     List<byte[]> image = new ArrayList<>();
     return enter(
         entering,
-        MemberIdentity.first(setup.self()),
+        MemberIdentity.first(context.self()),
         machine ->
-            setup
+            context
                 .atHome(
                     LogPage.fetch(
-                        setup.network(),
+                        context.network(),
                         LogOwner.member(source),
                         new LogPage.Request(era, 0, index),
                         records -> CompletableFuture.completedFuture(image.addAll(records))))
                 .thenCompose(
                     _ -> {
                       if (state != entering
-                          || !(LogRecord.of(image.getLast()) instanceof LogRecord.Seam(Outline log))
+                          || !(LogRecord.of(image.getLast())
+                              instanceof LogRecord.Seam(LogOutline log))
                           || !log.last().equals(new Position(era, index, 0))) {
                         throw LogPage.gone();
                       }
@@ -365,25 +367,25 @@ public final class Member implements Network.Handler {
   private CompletableFuture<byte[]> enter(
       Entering entering,
       MemberIdentity own,
-      Function<Machine, CompletableFuture<Consensus.Group>> opener) {
+      Function<LogStateMachine, CompletableFuture<Consensus.Group>> opener) {
     state = entering;
     promise = Math.max(promise, entering.era);
-    Machine machine = new Machine(recentBytes, new MemberGuard(entering.era, own));
+    LogStateMachine machine = new LogStateMachine(recentBytes, new MemberGuard(entering.era, own));
     CompletableFuture<byte[]> entered =
-        setup
+        context
             .atHome(opener.apply(machine))
             .thenApply(
                 group -> {
                   if (state != entering) {
                     group.close();
-                    throw setup.notReady("has left that era");
+                    throw context.notReady("has left that era");
                   }
                   starter.stand();
                   images.keepOnly(entering.era);
                   state =
                       new Inside(
-                          new Tenure(
-                              setup,
+                          new EraState(
+                              context,
                               entering.era,
                               machine,
                               group,
@@ -398,7 +400,7 @@ public final class Member implements Network.Handler {
                 LOG.warn(
                     "The ledger member could not start: {}",
                     HindsightException.of(failure).getMessage());
-                leave().sealedUntilMicros = setup.home().nowMicros() + RESTART_MICROS;
+                leave().sealedUntilMicros = context.home().nowMicros() + RESTART_MICROS;
               }
               return new byte[0];
             });
@@ -407,16 +409,17 @@ public final class Member implements Network.Handler {
 
   /** Seals every member, so that they start cold, and stop until they can. */
   private void endEra(long era, String why) {
-    if (state instanceof Inside(Tenure tenure) && tenure.era == era) {
+    if (state instanceof Inside(EraState eraState) && eraState.era == era) {
       LOG.warn("The ledger starts again, since {}", why);
       leave();
-      Survey seal = new Survey(ColdStart.eraAbove(promise, 1, setup.random()), null);
+      StatusRequest seal =
+          new StatusRequest(ColdStart.eraAbove(promise, 1, context.random()), null);
       LogOwner.askAll(
-          setup.network(),
-          setup.members().stream().map(LogOwner::member),
+          context.network(),
+          context.members().stream().map(LogOwner::member),
           seal.encode(),
           STATUS_MILLIS,
-          Report::decode);
+          StatusReport::decode);
     }
   }
 
@@ -427,8 +430,8 @@ public final class Member implements Network.Handler {
     State before = state;
     Outside outside = new Outside();
     state = outside;
-    if (before instanceof Inside(Tenure tenure)) {
-      opening = tenure.close();
+    if (before instanceof Inside(EraState eraState)) {
+      opening = eraState.close();
     }
     images.clear();
     return outside;
@@ -439,29 +442,32 @@ public final class Member implements Network.Handler {
       promise = era;
       Outside outside = leave();
       outside.sealedTo = era;
-      outside.sealedUntilMicros = setup.home().nowMicros() + SEALED_MICROS;
+      outside.sealedUntilMicros = context.home().nowMicros() + SEALED_MICROS;
       images.clear();
     }
-    Notes notes = Notes.NONE.promising(promise);
-    CompletableFuture<Optional<Outline>> own =
+    KeeperMetadata metadata = KeeperMetadata.NONE.promising(promise);
+    CompletableFuture<Optional<LogOutline>> own =
         switch (state) {
           case Outside outside -> recover(outside).thenApply(log -> log.map(Recovered::outline));
-          case Inside(Tenure tenure) ->
+          case Inside(EraState eraState) ->
               CompletableFuture.completedFuture(
-                  Optional.of(tenure.machine.view().outline())
+                  Optional.of(eraState.machine.view().outline())
                       .filter(log -> log.last().era() != 0));
           case Entering _ -> CompletableFuture.completedFuture(Optional.empty());
         };
     return own.thenApply(
         log ->
-            new Report(notes.with(log.orElse(Outline.EMPTY).ancestry()), log.orElse(null), Map.of())
+            new StatusReport(
+                    metadata.with(log.orElse(LogOutline.EMPTY).ancestry()),
+                    log.orElse(null),
+                    Map.of())
                 .toBytes());
   }
 
   private CompletableFuture<Optional<Recovered>> recover(Outside outside) {
     if (outside.log == null || outside.log.isCompletedExceptionally()) {
       outside.log =
-          setup
+          context
               .atHome(opening)
               .handle((_, _) -> state == outside)
               .thenCompose(
@@ -469,7 +475,7 @@ public final class Member implements Network.Handler {
                       still ? consensus.recover() : CompletableFuture.failedFuture(LogPage.gone()))
               .thenApplyAsync(
                   found -> found.map(log -> new Recovered(log.outline(), log.image())),
-                  setup.aside());
+                  context.aside());
     }
     return outside.log;
   }
@@ -482,11 +488,11 @@ public final class Member implements Network.Handler {
             least, recover(outside).thenApply(log -> log.orElseThrow(LogPage::gone).image()));
       }
     } else if (request.edition() == LogPage.ANY || request.edition() == LogPage.COMMITTED) {
-      Machine machine = tenure().machine;
+      LogStateMachine machine = eraState().machine;
       if (machine.view().lastIndex() >= least && !images.reaches(least) && images.hasRoom()) {
         images.add(
             machine.view().lastIndex(),
-            CompletableFuture.supplyAsync(machine::image, setup.aside()));
+            CompletableFuture.supplyAsync(machine::image, context.aside()));
       }
     }
     return images.read(request);

@@ -3,11 +3,11 @@ package dev.hindsight.ledger.member;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Roster;
-import dev.hindsight.ledger.leader.View;
+import dev.hindsight.ledger.leader.LogView;
 import dev.hindsight.ledger.protocol.GatewayReport;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
-import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.protocol.MemberContext;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +24,7 @@ import java.util.Set;
 final class ReadLease {
   private static final int RENEWALS_PER_LEASE = 10;
 
-  private final Setup setup;
+  private final MemberContext context;
   private final long era;
   private final long lengthMicros;
   private final long enteredMicros;
@@ -39,39 +39,39 @@ final class ReadLease {
   /** When it last asked, if some keeper then gave no answer. */
   private volatile long unansweredMicros = Long.MIN_VALUE;
 
-  ReadLease(Setup setup, long era) {
-    this.setup = setup;
+  ReadLease(MemberContext context, long era) {
+    this.context = context;
     this.era = era;
-    lengthMicros = 1_000 * setup.safeguards().leaseMillis();
-    enteredMicros = setup.home().nowMicros();
+    lengthMicros = 1_000 * context.safeguards().leaseMillis();
+    enteredMicros = context.home().nowMicros();
   }
 
   private boolean isNeeded() {
-    return lengthMicros > 0 && setup.network().level() >= Release.SECOND_LEVEL;
+    return lengthMicros > 0 && context.network().level() >= Release.SECOND_LEVEL;
   }
 
   /** For any thread. */
   boolean isHeld() {
-    return !isNeeded() || setup.home().nowMicros() < endMicros;
+    return !isNeeded() || context.home().nowMicros() < endMicros;
   }
 
   /** Whether it has run out for want of the stores, and not in a pause. For any thread. */
   boolean awaitsStores() {
-    return !isHeld() && unansweredMicros > setup.home().nowMicros() - lengthMicros;
+    return !isHeld() && unansweredMicros > context.home().nowMicros() - lengthMicros;
   }
 
   /** Whether the era must not begin yet, since members of an earlier one may still hold leases. */
-  boolean awaitsEarlier(View view) {
+  boolean awaitsEarlier(LogView view) {
     // The tenth is for clocks that run at different rates.
     return isNeeded()
         && !view.hasBegun()
-        && setup.home().nowMicros() - enteredMicros < lengthMicros + lengthMicros / 10
+        && context.home().nowMicros() - enteredMicros < lengthMicros + lengthMicros / 10
         && view.outline().lineage().ends().anyMatch(end -> end.era() != 0 && end.era() != era);
   }
 
   /** To be called often, on the member's thread. */
-  void tend(View view) {
-    long nowMicros = setup.home().nowMicros();
+  void tend(LogView view) {
+    long nowMicros = context.home().nowMicros();
     if (!isNeeded()) {
       // So no query fails in the moment in which the level rises.
       endMicros = nowMicros + lengthMicros;
@@ -79,7 +79,7 @@ final class ReadLease {
       renewalMicros = nowMicros + lengthMicros / RENEWALS_PER_LEASE;
       askKeepers(view.roster(), nowMicros);
       if (endMicros - nowMicros < lengthMicros * 3 / 4 && !hasSealedStore(view.roster())) {
-        askGateways(view.keeping().liveGateways(view.catalog()), nowMicros);
+        askGateways(view.membership().liveGateways(view.catalog()), nowMicros);
       }
     }
   }
@@ -94,11 +94,11 @@ final class ReadLease {
   }
 
   private void askGateways(List<String> gateways, long askedMicros) {
-    setup
+    context
         .atHome(
             LogOwner.agree(
-                setup.network(),
-                setup.lessorsAmong(gateways).stream().map(LogOwner::gateway),
+                context.network(),
+                context.lessorsAmong(gateways).stream().map(LogOwner::gateway),
                 GatewayReport.request(0),
                 lengthMicros / 2_000,
                 gateways.size() / 2 + 1,
@@ -115,11 +115,11 @@ final class ReadLease {
     Set<String> unsealed = new HashSet<>();
     for (String keeper :
         roster.keepers().values().stream().flatMap(List::stream).distinct().toList()) {
-      setup
+      context
           .atHome(
               LogOwner.keeper(keeper)
                   .call(
-                      setup.network(),
+                      context.network(),
                       LedgerRequest.PROMISE.begin(),
                       lengthMicros / 2_000,
                       Decoder::number))

@@ -12,15 +12,15 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.leader.Announcer;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.FeedService;
 import dev.hindsight.ledger.protocol.HeldVersions;
 import dev.hindsight.ledger.protocol.Limits;
-import dev.hindsight.ledger.protocol.News;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Pacer;
-import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.ledger.state.ShardHistory;
@@ -57,10 +57,10 @@ final class ReadService {
     }
   }
 
-  private record Ahead(long version, News news, List<Change> changes) {}
+  private record Ahead(long version, CommitBatch batch, List<Change> changes) {}
 
-  private final Setup setup;
-  private final Machine machine;
+  private final MemberContext context;
+  private final LogStateMachine machine;
   private final Feed feed;
   private final FeedService parent;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
@@ -69,11 +69,11 @@ final class ReadService {
   /** Counted apart, or gateways that had given up on relays would keep those slow. */
   private final Pacer relayPacer = new Pacer();
 
-  private volatile Ahead ahead = new Ahead(0, News.NONE, List.of());
+  private volatile Ahead ahead = new Ahead(0, CommitBatch.NONE, List.of());
   private volatile boolean closed;
 
-  ReadService(Setup setup, Machine machine) {
-    this.setup = setup;
+  ReadService(MemberContext context, LogStateMachine machine) {
+    this.context = context;
     this.machine = machine;
     feed = machine.feed();
     parent =
@@ -90,12 +90,12 @@ final class ReadService {
                 return Long.MAX_VALUE;
               }
             },
-            setup.home(),
-            setup.aside());
+            context.home(),
+            context.aside());
     machine.onAdvance(
         () -> {
           if (machine.view().hasBegun()) {
-            setup.network().learnLevel(machine.catalog().level());
+            context.network().learnLevel(machine.catalog().level());
           }
           parent.advance();
           watches.forEach(this::check);
@@ -106,12 +106,12 @@ final class ReadService {
     Offset offset = Offset.decode(in);
     boolean wantsTail = in.bool();
     if (offset.sharesEra(machine.catalog())) {
-      feed.learn(News.decode(in));
+      feed.learn(CommitBatch.decode(in));
     }
     Pacer pacer = Pacer.isRelay(offset.reader()) ? relayPacer : directPacer;
     Encoder reply = new Encoder().number(pacer.paceNanos(offset.reader()));
     parent.version(offset, wantsTail, reply);
-    if (setup.network().level() >= Release.SECOND_LEVEL) {
+    if (context.network().level() >= Release.SECOND_LEVEL) {
       machine.guard().own().encode(reply);
     }
     return CompletableFuture.completedFuture(reply.toBytes());
@@ -188,7 +188,7 @@ final class ReadService {
         .read(
             state ->
                 new HeldVersions(
-                    state.catalog().history().era(),
+                    state.catalog().timeline().era(),
                     state.catalog().layout().shards().stream()
                         .map(shard -> held(state, shard))
                         .toList()))
@@ -201,10 +201,10 @@ final class ReadService {
 
   /** Every watch asks this at every advance, so the blocks are inflated only for the first. */
   private List<Change> changesAfter(long version) {
-    News news = feed.after(version);
+    CommitBatch batch = feed.after(version);
     Ahead known = ahead;
-    if (known.version != version || !known.news.equals(news)) {
-      known = new Ahead(version, news, news.after(version));
+    if (known.version != version || !known.batch.equals(batch)) {
+      known = new Ahead(version, batch, batch.after(version));
       ahead = known;
     }
     return known.changes;
@@ -228,8 +228,8 @@ final class ReadService {
               requireReached(through);
               return machine.read(reader);
             },
-            setup.aside())
-        .thenApplyAsync(Supplier::get, setup.aside());
+            context.aside())
+        .thenApplyAsync(Supplier::get, context.aside());
   }
 
   private void requireReached(long version) {
@@ -242,7 +242,7 @@ final class ReadService {
   CompletableFuture<byte[]> keys(long version, BiFunction<LedgerState, Long, byte[]> which) {
     requireReached(version);
     return CompletableFuture.completedFuture(version)
-        .thenComposeAsync(_ -> machine.read(state -> which.apply(state, version)), setup.aside())
+        .thenComposeAsync(_ -> machine.read(state -> which.apply(state, version)), context.aside())
         .thenApply(keys -> new Encoder().bytes(keys).toBytes());
   }
 
@@ -271,9 +271,10 @@ final class ReadService {
     }
     Watch watch = new Watch(awaited);
     watches.add(watch);
-    setup
+    context
         .home()
-        .after(1_000 * Math.min(waitMillis, Limits.MAX_WAIT_MILLIS), () -> watch.complete(false));
+        .afterMicros(
+            1_000 * Math.min(waitMillis, Limits.MAX_WAIT_MILLIS), () -> watch.complete(false));
     check(watch);
     return watch.whenComplete((_, _) -> watches.remove(watch));
   }
@@ -281,13 +282,13 @@ final class ReadService {
   /** Sends those who wait elsewhere: this era's state will never change again. */
   void close() {
     closed = true;
-    parent.close(setup.notReady("has left that era"));
+    parent.close(context.notReady("has left that era"));
     watches.forEach(this::check);
   }
 
   private void check(Watch watch) {
     if (closed) {
-      watch.completeExceptionally(setup.notReady("has left that era"));
+      watch.completeExceptionally(context.notReady("has left that era"));
     } else if (watch.awaited.getAsBoolean()) {
       watch.complete(true);
     }

@@ -5,8 +5,8 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogOwner;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.MemberStatus;
-import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.start.ColdStart;
 import java.util.Collection;
@@ -30,7 +30,7 @@ final class Starter {
     static final Wait NONE = new Wait("starting", false);
   }
 
-  private final Setup setup;
+  private final MemberContext context;
   private final Images images;
   private ColdStart coldStart;
   private CompletableFuture<Boolean> attempt = CompletableFuture.completedFuture(false);
@@ -41,10 +41,10 @@ final class Starter {
 
   private volatile Wait awaited = Wait.NONE;
 
-  Starter(Setup setup, Images images) {
-    this.setup = setup;
+  Starter(MemberContext context, Images images) {
+    this.context = context;
     this.images = images;
-    coldStart = new ColdStart(setup);
+    coldStart = new ColdStart(context);
   }
 
   /** For any thread. */
@@ -61,7 +61,7 @@ final class Starter {
   void stand() {
     overridden = false;
     awaited = Wait.NONE;
-    coldStart = new ColdStart(setup);
+    coldStart = new ColdStart(context);
   }
 
   /**
@@ -78,21 +78,23 @@ final class Starter {
             .sorted(Comparator.comparing(MemberStatus::name))
             .toList();
     int needed =
-        overridden ? setup.majority() : Math.min(setup.members().size(), setup.majority() + 1);
+        overridden
+            ? context.majority()
+            : Math.min(context.members().size(), context.majority() + 1);
     Optional<MemberStatus> first =
         present.stream().filter(member -> member.able() && member.era() == 0).findFirst();
     if (present.size() < needed) {
       awaited =
           new Wait(
               "waiting for %d of %d ledger members to run; %d do"
-                  .formatted(needed, setup.members().size(), present.size()),
+                  .formatted(needed, context.members().size(), present.size()),
               false);
     } else if (first.isEmpty()
-        || present.stream().filter(MemberStatus::able).count() < setup.majority()) {
+        || present.stream().filter(MemberStatus::able).count() < context.majority()) {
       awaited = new Wait("waiting for the disks of most ledger members", false);
-    } else if (!first.get().name().equals(setup.self())) {
+    } else if (!first.get().name().equals(context.self())) {
       awaited = new Wait(first.get().state(), first.get().awaitsStores());
-    } else if (attempt.isDone() && !promised && setup.home().nowMicros() >= restsUntilMicros) {
+    } else if (attempt.isDone() && !promised && context.home().nowMicros() >= restsUntilMicros) {
       attempt =
           run(present.stream().map(MemberStatus::name).toList(), needed, StartOrder.UNFORCED)
               .whenComplete(
@@ -119,14 +121,14 @@ final class Starter {
             .handle((_, _) -> true)
             .thenCompose(
                 _ ->
-                    setup.atHome(
+                    context.atHome(
                         LogOwner.askAll(
-                            setup.network(),
-                            setup.members().stream().map(LogOwner::member),
+                            context.network(),
+                            context.members().stream().map(LogOwner::member),
                             LedgerRequest.STATUS.begin(),
                             STATUS_MILLIS,
                             MemberStatus::decode)))
-            .thenCompose(present -> run(List.copyOf(present.keySet()), setup.majority(), order));
+            .thenCompose(present -> run(List.copyOf(present.keySet()), context.majority(), order));
     return attempt;
   }
 
@@ -134,24 +136,24 @@ final class Starter {
     return coldStart
         .run(members, needed, order)
         .thenCompose(this::found)
-        .whenComplete((_, _) -> restsUntilMicros = setup.home().nowMicros() + REST_MICROS);
+        .whenComplete((_, _) -> restsUntilMicros = context.home().nowMicros() + REST_MICROS);
   }
 
   private CompletableFuture<Boolean> found(ColdStart.Seed seed) {
     images.addSeed(seed.era(), seed.image());
     Encoder request =
-        LedgerRequest.FOUND.begin().number(seed.era()).string(setup.self()).number(seed.index());
-    return setup
+        LedgerRequest.FOUND.begin().number(seed.era()).string(context.self()).number(seed.index());
+    return context
         .atHome(
             LogOwner.askAll(
-                setup.network(),
+                context.network(),
                 seed.members().stream().map(LogOwner::member),
                 request,
                 FOUNDING_MILLIS,
                 _ -> true))
         .thenApply(
             founders -> {
-              if (founders.size() < setup.majority()) {
+              if (founders.size() < context.majority()) {
                 throw new HindsightException(
                     ErrorCode.NOT_READY, "most ledger members to take a new log");
               }

@@ -71,27 +71,28 @@ public final class Feed {
   /** Makes a block of what has been executed, unless another member's has come first. */
   public void seal() {
     if (!unsealed.isEmpty() && unsealedEnd > end) {
-      learn(new News(unsealedEnd, List.of(Block.of(unsealedEnd - unsealed.size(), unsealed))));
+      learn(
+          new CommitBatch(unsealedEnd, List.of(Block.of(unsealedEnd - unsealed.size(), unsealed))));
     }
     unsealed.clear();
   }
 
-  public void learn(News news) {
-    if (news.known() > known || !news.blocks().isEmpty()) {
-      add(news);
+  public void learn(CommitBatch batch) {
+    if (batch.known() > known || !batch.blocks().isEmpty()) {
+      add(batch);
     }
   }
 
-  private synchronized void add(News news) {
+  private synchronized void add(CommitBatch batch) {
     long nowNanos = clock.getAsLong();
-    for (Block block : news.blocks()) {
+    for (Block block : batch.blocks()) {
       if (block.continues(end)) {
         byEnd.put(block.end(), new Kept(block, addedBytes, nowNanos));
         addedBytes += block.bytes().length;
         end = block.end();
       }
     }
-    known = Math.max(known, Math.max(news.known(), end));
+    known = Math.max(known, Math.max(batch.known(), end));
     while (byEnd.size() > 1 && isSpare(byEnd.firstEntry().getValue(), nowNanos)) {
       byEnd.pollFirstEntry();
     }
@@ -141,12 +142,12 @@ public final class Feed {
   }
 
   /** As much of what follows a version as one message takes. Nothing, if the first is gone. */
-  public News after(long version) {
+  public CommitBatch after(long version) {
     return between(version, Long.MAX_VALUE, MESSAGE_BYTES);
   }
 
   /** The same up to a version, which is then the highest known. It stops once it has enough. */
-  synchronized News between(long version, long through, long enoughBytes) {
+  synchronized CommitBatch between(long version, long through, long enoughBytes) {
     List<Block> blocks = new ArrayList<>();
     long bytes = 0;
     for (Kept kept = next(version);
@@ -155,6 +156,6 @@ public final class Feed {
       blocks.add(kept.block);
       bytes += kept.block.bytes().length;
     }
-    return new News(Math.min(known, through), blocks);
+    return new CommitBatch(Math.min(known, through), blocks);
   }
 }

@@ -102,18 +102,18 @@ public final class FeedService {
   public Encoder version(Offset offset, boolean wantsTail, Encoder reply) {
     Catalog catalog = source.catalog();
     long through = source.through(catalog);
-    boolean kin = Introduction.write(catalog, offset.era(), reply);
-    News news = new News(Math.min(feed.known(), through), List.of());
-    if (wantsTail && news.known() > offset.version()) {
+    boolean kin = TimelineHeader.write(catalog, offset.era(), reply);
+    CommitBatch batch = new CommitBatch(Math.min(feed.known(), through), List.of());
+    if (wantsTail && batch.known() > offset.version()) {
       List<Runnable> answers = new ArrayList<>(0);
       synchronized (this) {
         Reader reader = reader(offset);
         if (kin
             && !feed.hasLost(reader.sent)
             && feed.bytesBetween(reader.sent, through) <= TAIL_BYTES) {
-          news = take(reader, through, TAIL_BYTES);
+          batch = take(reader, through, TAIL_BYTES);
         } else {
-          reader.owed = news.known();
+          reader.owed = batch.known();
           Request request = held.remove(offset.reader());
           if (request != null) {
             answers.add(answer(request, catalog));
@@ -122,7 +122,7 @@ public final class FeedService {
       }
       answers.forEach(Runnable::run);
     }
-    return news.encode(reply);
+    return batch.encode(reply);
   }
 
   /** Answers a {@link LedgerRequest#FEED}. */
@@ -140,7 +140,8 @@ public final class FeedService {
       request = new Request(offset, reader(offset), replays);
       Request replaced = held.remove(offset.reader());
       if (replaced != null) {
-        answers.add(() -> replaced.complete(reply(replaced.offset, catalog, News.NONE).toBytes()));
+        answers.add(
+            () -> replaced.complete(reply(replaced.offset, catalog, CommitBatch.NONE).toBytes()));
       }
       if (urgent) {
         // What was sent may have been lost.
@@ -210,39 +211,40 @@ public final class FeedService {
     if (needsWhole(request, catalog)) {
       long from = request.reader.sent;
       request.reader.sent = catalog.version();
-      News news = new News(Math.min(feed.known(), through), List.of());
+      CommitBatch batch = new CommitBatch(Math.min(feed.known(), through), List.of());
       return () ->
           request.completeAsync(
               () -> {
-                Encoder reply = reply(request.offset, catalog, news);
+                Encoder reply = reply(request.offset, catalog, batch);
                 catalog.encode(reply.signed(from));
                 return reply.toBytes();
               },
               aside);
     }
-    News news = take(request.reader, through, request.offset.sharesEra(catalog) ? REPLY_BYTES : 0);
-    return () -> request.complete(reply(request.offset, catalog, news).toBytes());
+    CommitBatch batch =
+        take(request.reader, through, request.offset.sharesEra(catalog) ? REPLY_BYTES : 0);
+    return () -> request.complete(reply(request.offset, catalog, batch).toBytes());
   }
 
-  private News take(Reader reader, long through, long enoughBytes) {
+  private CommitBatch take(Reader reader, long through, long enoughBytes) {
     reader.lingeredTicks = 0;
-    News news = feed.between(reader.sent, through, enoughBytes);
-    if (!news.blocks().isEmpty()) {
-      reader.sent = news.blocks().getLast().end();
+    CommitBatch batch = feed.between(reader.sent, through, enoughBytes);
+    if (!batch.blocks().isEmpty()) {
+      reader.sent = batch.blocks().getLast().end();
     }
-    return news;
+    return batch;
   }
 
-  private static Encoder reply(Offset offset, Catalog catalog, News news) {
+  private static Encoder reply(Offset offset, Catalog catalog, CommitBatch batch) {
     Encoder reply = new Encoder();
-    Introduction.write(catalog, offset.era(), reply);
-    return news.encode(reply);
+    TimelineHeader.write(catalog, offset.era(), reply);
+    return batch.encode(reply);
   }
 
   private void keepTicking() {
     if (!ticking && !held.isEmpty()) {
       ticking = true;
-      home.after(TICK_MICROS, this::tick);
+      home.afterMicros(TICK_MICROS, this::tick);
     }
   }
 

@@ -6,11 +6,12 @@ import dev.hindsight.core.Encoder;
 /** The first byte of a message to a member, a relay or a keeper. Ordinals are sent: only append. */
 public enum LedgerRequest {
   /**
-   * An {@link Offset}, whether the feed's tail is wanted, and {@link News} to write back. Gives a
-   * pace, an {@link Introduction} and news. From level 2, a member adds its {@link MemberIdentity}.
+   * An {@link Offset}, whether the feed's tail is wanted, and {@link CommitBatch} to write back.
+   * Gives a pace, a {@link TimelineHeader} and news. From level 2, a member adds its {@link
+   * MemberIdentity}.
    */
   READ,
-  /** The leader's era, its {@link News}, and the version that each store holds. */
+  /** The leader's era, its {@link CommitBatch}, and the version that each store holds. */
   LEARN,
   /**
    * Any number of commands, end to end. Gives an outcome for each, or {@code NOT_READY} from all
@@ -55,7 +56,7 @@ public enum LedgerRequest {
 
   /**
    * An {@link Offset}, whether the reader replays changes, and whether it must be answered at once.
-   * Gives an {@link Introduction}, news, and a whole catalog if blocks will not do.
+   * Gives a {@link TimelineHeader}, news, and a whole catalog if blocks will not do.
    */
   FEED,
 

@@ -16,12 +16,12 @@ public record Offset(long reader, long version, long era) {
   public static Offset of(long reader, @Nullable Catalog catalog) {
     return catalog == null
         ? new Offset(reader, -1, 0)
-        : new Offset(reader, catalog.version(), catalog.history().era());
+        : new Offset(reader, catalog.version(), catalog.timeline().era());
   }
 
   /** Whether a catalog's versions mean the same as this one. */
   public boolean sharesEra(Catalog catalog) {
-    return era == catalog.history().era();
+    return era == catalog.timeline().era();
   }
 
   public Encoder encode(Encoder out) {

@@ -10,12 +10,12 @@ import java.util.concurrent.TimeUnit;
 public interface Scheduler extends Executor {
   long nowMicros();
 
-  void after(long micros, Runnable task);
+  void afterMicros(long micros, Runnable task);
 
   /** Completes on its thread. */
   default CompletableFuture<?> delay(long micros) {
     CompletableFuture<Boolean> passed = new CompletableFuture<>();
-    after(micros, () -> passed.complete(true));
+    afterMicros(micros, () -> passed.complete(true));
     return passed;
   }
 
@@ -41,7 +41,7 @@ public interface Scheduler extends Executor {
     }
 
     @Override
-    public void after(long micros, Runnable task) {
+    public void afterMicros(long micros, Runnable task) {
       if (loop.isShutdown()) {
         return;
       }

@@ -4,7 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.member.Consensus;
 import dev.hindsight.ledger.protocol.LedgerRequest;
@@ -46,7 +46,7 @@ final class EraGroup implements Consensus.Group {
   private final Peers peers;
   private final MemberFolder folder;
   private final StartGate gate;
-  private final Machine machine;
+  private final LogStateMachine machine;
   private final RaftMachine feeder;
   private final long commandsPerSnapshot;
   private final Function<EraGroup, CompletableFuture<?>> stopper;
@@ -54,8 +54,8 @@ final class EraGroup implements Consensus.Group {
   private final RaftServer.Division raft;
   private final RaftReceiver receiver;
   private final LeaderWatch watch;
-  private final RaftVigil vigil;
-  private final DiskPulse pulse;
+  private final RaftWatchdog vigil;
+  private final DiskProbe pulse;
   private volatile boolean stopped;
   private boolean tidied;
 
@@ -68,7 +68,7 @@ final class EraGroup implements Consensus.Group {
       Peers peers,
       MemberFolder folder,
       StartGate gate,
-      Machine machine,
+      LogStateMachine machine,
       SnapshotInterval snapshots,
       Function<EraGroup, CompletableFuture<?>> stopper)
       throws IOException {
@@ -84,7 +84,7 @@ final class EraGroup implements Consensus.Group {
     parameters.put(RaftOverWire.SENDER, sender, RaftSender.class);
     RaftGroupId id = MemberFolder.groupOf(peers.era());
     server =
-        RaftVigil.start(
+        RaftWatchdog.start(
             RaftServer.newBuilder()
                 .setServerId(RaftPeerId.valueOf(peers.members().self()))
                 .setGroup(
@@ -108,8 +108,8 @@ final class EraGroup implements Consensus.Group {
     receiver = new RaftReceiver(server, feeder, folder, gate, life, this::term);
     watch = new LeaderWatch(raft, peers, gate, receiver, sender.election());
     sender.follow(watch);
-    vigil = new RaftVigil(raft, feeder, RaftVigil.STEP_MILLIS);
-    pulse = new DiskPulse(folder::isWritable, raft.getRaftLog()::getFlushIndex);
+    vigil = new RaftWatchdog(raft, feeder, RaftWatchdog.STEP_MILLIS);
+    pulse = new DiskProbe(folder::isWritable, raft.getRaftLog()::getFlushIndex);
   }
 
   /** Ratis starts with a log that does not meet its snapshot, and then never catches up. */

@@ -1,13 +1,13 @@
 package dev.hindsight.ledger.raft;
 
 import dev.hindsight.catalog.Layout;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.member.Member;
 import dev.hindsight.ledger.protocol.MemberCalls;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
-import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
@@ -29,21 +29,23 @@ public final class LedgerServer implements AutoCloseable {
   private final RatisConsensus consensus;
   private final Member member;
 
-  LedgerServer(Path folder, Setup setup, SnapshotInterval snapshots, MemberFolder.Room room) {
-    MemberCalls members = new MemberCalls(setup.network(), setup.members());
+  LedgerServer(
+      Path folder, MemberContext context, SnapshotInterval snapshots, MemberFolder.Room room) {
+    MemberCalls members = new MemberCalls(context.network(), context.members());
     try {
       consensus = new RatisConsensus(members, new MemberFolder(folder, room), snapshots);
     } catch (IOException failure) {
       throw new UncheckedIOException(
           "cannot use " + folder + " for the ledger: " + failure, failure);
     }
-    member = new Member(setup, consensus, Machine.RECENT_BYTES);
-    setup.network().serve(Service.LEDGER, member);
+    member = new Member(context, consensus, LogStateMachine.RECENT_BYTES);
+    context.network().serve(Service.LEDGER, member);
     member.start();
   }
 
   /**
-   * Returns at once. The member needs no port of its own. {@link Setup} explains the arguments.
+   * Returns at once. The member needs no port of its own. {@link MemberContext} explains the
+   * arguments.
    *
    * @param loop one of the network's, which becomes the member's home
    */
@@ -56,8 +58,8 @@ public final class LedgerServer implements AutoCloseable {
       Layout firstLayout,
       Consumer<List<Layout>> locator,
       Safeguards safeguards) {
-    Setup setup =
-        new Setup(
+    MemberContext context =
+        new MemberContext(
             network,
             members,
             replicaNodes,
@@ -68,7 +70,7 @@ public final class LedgerServer implements AutoCloseable {
             System::currentTimeMillis,
             new SplittableRandom(new SecureRandom().nextLong()),
             safeguards);
-    return new LedgerServer(folder, setup, SnapshotInterval.USUAL, MemberFolder.Room.OF_DISK);
+    return new LedgerServer(folder, context, SnapshotInterval.USUAL, MemberFolder.Room.OF_DISK);
   }
 
   /** The same for a cluster within one process, which needs no {@link Safeguards}. */

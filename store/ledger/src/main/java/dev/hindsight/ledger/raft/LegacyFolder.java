@@ -4,7 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.log.LegacyOutlines;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LegacyLedger;
 import java.io.IOException;
@@ -53,7 +53,7 @@ final class LegacyFolder {
     if (step.isPresent()) {
       throw refusal(raft, step.get());
     }
-    Outline outline = LegacyOutlines.of(name, ledger.eraNames(), end.index(), end.term());
+    LogOutline outline = LegacyOutlines.of(name, ledger.eraNames(), end.index(), end.term());
     return Optional.of(new KeptLog(outline, ledger.finish()))
         .filter(log -> !log.state().catalog().layout().stores().isEmpty())
         .map(KeptLog::image);

@@ -3,7 +3,7 @@ package dev.hindsight.ledger.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.log.Proposal;
 import java.io.File;
 import java.io.IOException;
@@ -33,7 +33,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Feeds a {@link Machine} from Ratis. An entry is a proposal, and a snapshot is an image. */
+/**
+ * Feeds a {@link LogStateMachine} from Ratis. An entry is a proposal, and a snapshot is an image.
+ */
 final class RaftMachine extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMachine.class);
 
@@ -48,13 +50,13 @@ final class RaftMachine extends BaseStateMachine {
         }
       };
   private final MemberFolder folder;
-  private final Machine machine;
+  private final LogStateMachine machine;
   private final Runnable onLogFailure;
   private final AtomicLong commandsSinceSnapshot = new AtomicLong();
   private volatile @Nullable SnapshotInfo latestSnapshot;
   private long restUntilNanos = System.nanoTime();
 
-  RaftMachine(MemberFolder folder, Machine machine, Runnable onLogFailure) {
+  RaftMachine(MemberFolder folder, LogStateMachine machine, Runnable onLogFailure) {
     this.folder = folder;
     this.machine = machine;
     this.onLogFailure = onLogFailure;

@@ -2,7 +2,7 @@ package dev.hindsight.ledger.raft;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.member.Consensus;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.state.KeptLog;
@@ -66,7 +66,7 @@ final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Group> found(long era, List<byte[]> image, Machine machine) {
+  public CompletableFuture<Group> found(long era, List<byte[]> image, LogStateMachine machine) {
     return inTurn(
         () -> {
           stop(group);
@@ -76,7 +76,7 @@ final class RatisConsensus implements Consensus, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Group> join(long era, long highestTerm, Machine machine) {
+  public CompletableFuture<Group> join(long era, long highestTerm, LogStateMachine machine) {
     return inTurn(
         () -> {
           stop(group);
@@ -87,7 +87,7 @@ final class RatisConsensus implements Consensus, AutoCloseable {
         });
   }
 
-  private Group open(long era, StartGate gate, Machine machine) throws IOException {
+  private Group open(long era, StartGate gate, LogStateMachine machine) throws IOException {
     group =
         new EraGroup(
             new Peers(members, era, machine.guard()),

@@ -69,7 +69,7 @@ final class RecentLinks implements CommitListener {
    */
   synchronized Optional<ShardCommits> after(int shard, long version, HeldVersions held) {
     if (shard >= Math.min(catalog.layout().shards().size(), held.byShard().size())
-        || held.era() != catalog.history().era()) {
+        || held.era() != catalog.timeline().era()) {
       return Optional.empty();
     }
     List<Link> newestFirst = new ArrayList<>();
@@ -93,7 +93,7 @@ final class RecentLinks implements CommitListener {
                 catalog.layout().epoch(),
                 0,
                 held.byShard().get(shard),
-                catalog.history().name(),
+                catalog.timeline().name(),
                 carried));
   }
 }

@@ -3,9 +3,9 @@ package dev.hindsight.ledger.start;
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.StatusReport;
 import dev.hindsight.ledger.log.LegacyOutlines;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.StartOrder;
@@ -21,7 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The logs that a cold start has heard of, and the choice among them. */
-record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
+record Candidates(Map<String, StatusReport> members, Map<String, StatusReport> nodes) {
   private static final Comparator<Log> BY_INDEX =
       Comparator.<Log>comparingLong(log -> log.last().era())
           .thenComparingLong(log -> log.last().index());
@@ -30,34 +30,35 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
           .thenComparingLong(log -> log.last().term())
           .thenComparing(BY_INDEX);
 
-  record Log(LogOwner owner, Outline outline) {
+  record Log(LogOwner owner, LogOutline outline) {
     Position last() {
       return outline.last();
     }
   }
 
-  Stream<Report> reports() {
+  Stream<StatusReport> reports() {
     return Stream.concat(members.values().stream(), nodes.values().stream());
   }
 
   /** Without the logs that give way to a {@linkplain RivalBranches rival branch}. */
   Candidates eligible() {
-    Set<Outline> left = RivalBranches.leftBehind(this);
+    Set<LogOutline> left = RivalBranches.leftBehind(this);
     return left.isEmpty() ? this : new Candidates(without(left, members), without(left, nodes));
   }
 
-  private static Map<String, Report> without(Set<Outline> logs, Map<String, Report> reports) {
-    Map<String, Report> rest = new TreeMap<>(reports);
+  private static Map<String, StatusReport> without(
+      Set<LogOutline> logs, Map<String, StatusReport> reports) {
+    Map<String, StatusReport> rest = new TreeMap<>(reports);
     rest.replaceAll(
         (_, report) ->
             report.hasLog(logs::contains)
-                ? new Report(report.notes(), null, report.applied())
+                ? new StatusReport(report.metadata(), null, report.applied())
                 : report);
     return rest;
   }
 
   List<Ancestry> histories() {
-    return reports().map(report -> report.notes().ancestry()).distinct().toList();
+    return reports().map(report -> report.metadata().ancestry()).distinct().toList();
   }
 
   /**
@@ -83,7 +84,7 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
    * it by. Had they been silent, the cold start would have done the same.
    */
   private boolean isAborted(Ancestry history) {
-    return nodes.values().stream().noneMatch(report -> report.notes().ancestry().equals(history))
+    return nodes.values().stream().noneMatch(report -> report.metadata().ancestry().equals(history))
         && logs(members, LogOwner::member)
             .map(Log::outline)
             .noneMatch(log -> log.ancestry().equals(history) && hasHadALeader(log))
@@ -150,21 +151,22 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
     return logs(members, LogOwner::member)
         .map(Log::outline)
         .max(
-            Comparator.<Outline, Boolean>comparing(
+            Comparator.<LogOutline, Boolean>comparing(
                     log -> !isReplaced(log.ancestry()) && hasHadALeader(log))
                 .thenComparingLong(log -> log.lastSettled().era())
-                .thenComparingLong(Outline::settled))
+                .thenComparingLong(LogOutline::settled))
         .filter(candidate.outline::lacksSettledOf)
         .isEmpty();
   }
 
-  private static boolean hasHadALeader(Outline log) {
+  private static boolean hasHadALeader(LogOutline log) {
     return log.lineage()
         .ends()
         .anyMatch(end -> end.era() >= log.ancestry().name() && end.term() != 0);
   }
 
-  private static Stream<Log> logs(Map<String, Report> reports, Function<String, LogOwner> owner) {
+  private static Stream<Log> logs(
+      Map<String, StatusReport> reports, Function<String, LogOwner> owner) {
     return reports.entrySet().stream()
         .flatMap(
             each ->
@@ -181,7 +183,8 @@ record Candidates(Map<String, Report> members, Map<String, Report> nodes) {
                         .formatted(
                             history.name(),
                             Stream.concat(members.entrySet().stream(), nodes.entrySet().stream())
-                                .filter(each -> each.getValue().notes().ancestry().equals(history))
+                                .filter(
+                                    each -> each.getValue().metadata().ancestry().equals(history))
                                 .map(Map.Entry::getKey)
                                 .distinct()
                                 .limit(4)

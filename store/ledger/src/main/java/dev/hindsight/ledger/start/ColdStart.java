@@ -6,14 +6,14 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.HighWaterMark;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.ledger.keeper.Survey;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.keeper.StatusReport;
+import dev.hindsight.ledger.keeper.StatusRequest;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.GatewayReport;
 import dev.hindsight.ledger.protocol.LogOwner;
 import dev.hindsight.ledger.protocol.LogPage;
-import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LedgerState;
@@ -57,18 +57,18 @@ public final class ColdStart {
   public record Seed(
       long era, long index, boolean forced, List<String> members, List<byte[]> image) {}
 
-  private record Fetched(Outline outline, List<byte[]> image, List<Stage> stages) {}
+  private record Fetched(LogOutline outline, List<byte[]> image, List<Stage> stages) {}
 
-  private final Setup setup;
+  private final MemberContext context;
   private final Set<String> asked;
   private final GatewayMarks gateways;
   private @Nullable Fetched fetched;
 
   /** It remembers the best log from one try to the next. */
-  public ColdStart(Setup setup) {
-    this.setup = setup;
-    asked = new TreeSet<>(setup.replicaNodes());
-    gateways = new GatewayMarks(setup);
+  public ColdStart(MemberContext context) {
+    this.context = context;
+    asked = new TreeSet<>(context.replicaNodes());
+    gateways = new GatewayMarks(context);
   }
 
   /** Fails with what must be waited for: as {@code STORE_UNREACHABLE} if that is replica nodes. */
@@ -78,16 +78,16 @@ public final class ColdStart {
             looked -> {
               long era =
                   eraAbove(
-                      looked.highestEra(), looked.isForced() ? FORCED_STEP : 1, setup.random());
+                      looked.highestEra(), looked.isForced() ? FORCED_STEP : 1, context.random());
               Candidates answering = looked.heard();
               return survey(
-                      new Survey(era, null),
+                      new StatusRequest(era, null),
                       answering.members().keySet(),
                       leastMembers,
                       answering.nodes().keySet())
                   .thenCompose(promised -> hearAgain(looked, promised, era, order))
-                  .thenCompose(hearing -> sealGateways(hearing, era))
-                  .thenApply(hearing -> seed(hearing, era));
+                  .thenCompose(quorum -> sealGateways(quorum, era))
+                  .thenApply(quorum -> seed(quorum, era));
             });
   }
 
@@ -99,17 +99,17 @@ public final class ColdStart {
    * A keeper whose disk does not take its promise fails the seal, but keeps it in memory, and says
    * so when it is asked once more.
    */
-  private CompletableFuture<Hearing> hearAgain(
-      Hearing looked, Candidates promised, long era, StartOrder order) {
+  private CompletableFuture<RecoveryQuorum> hearAgain(
+      RecoveryQuorum looked, Candidates promised, long era, StartOrder order) {
     Stream<LogOwner> failed =
         looked.heard().nodes().keySet().stream()
             .filter(node -> !promised.nodes().containsKey(node))
             .map(LogOwner::keeper);
-    return ask(Survey.LOOK, failed, LOOK_MILLIS)
+    return ask(StatusRequest.LOOK, failed, LOOK_MILLIS)
         .thenCompose(
             unwritable -> {
               unwritable.values().removeIf(report -> report.era() != era);
-              Map<String, Report> nodes = new TreeMap<>(promised.nodes());
+              Map<String, StatusReport> nodes = new TreeMap<>(promised.nodes());
               nodes.putAll(unwritable);
               return hear(
                   new Candidates(promised.members(), nodes),
@@ -119,44 +119,46 @@ public final class ColdStart {
             });
   }
 
-  private CompletableFuture<Hearing> sealGateways(Hearing hearing, long era) {
+  private CompletableFuture<RecoveryQuorum> sealGateways(RecoveryQuorum quorum, long era) {
     return gateways
         .seal(era)
         .thenApply(
             reports -> {
-              hearing.gateways().with(reports).requireEnoughToSeal();
-              return hearing;
+              quorum.gateways().with(reports).requireEnoughToSeal();
+              return quorum;
             });
   }
 
-  private CompletableFuture<Hearing> look(
+  private CompletableFuture<RecoveryQuorum> look(
       List<String> members, int leastMembers, StartOrder order) {
     return gateways
         .look()
         .thenCompose(
             marks ->
-                survey(Survey.LOOK, members, leastMembers, asked)
+                survey(StatusRequest.LOOK, members, leastMembers, asked)
                     .thenCompose(heard -> hear(heard, Set.of(), marks, order)))
         .thenCompose(
-            hearing -> {
-              if (asked.addAll(hearing.nodes())
-                  || gateways.learn(hearing.gateways().registered())) {
+            quorum -> {
+              if (asked.addAll(quorum.nodes()) || gateways.learn(quorum.gateways().registered())) {
                 return look(members, leastMembers, order);
               }
-              hearing.requireEnough();
-              if (hearing.mayMissALaterLog() && gateways.areAwaited()) {
-                return setup
+              quorum.requireEnough();
+              if (quorum.mayMissALaterLog() && gateways.areAwaited()) {
+                return context
                     .home()
                     .delay(RETRY_MICROS)
                     .thenCompose(_ -> look(members, leastMembers, order));
               }
-              return CompletableFuture.completedFuture(hearing);
+              return CompletableFuture.completedFuture(quorum);
             });
   }
 
   private CompletableFuture<Candidates> survey(
-      Survey survey, Collection<String> members, int leastMembers, Collection<String> nodes) {
-    return ask(survey, members.stream().map(LogOwner::member), MEMBER_MILLIS)
+      StatusRequest statusRequest,
+      Collection<String> members,
+      int leastMembers,
+      Collection<String> nodes) {
+    return ask(statusRequest, members.stream().map(LogOwner::member), MEMBER_MILLIS)
         .thenCompose(
             ofMembers -> {
               if (ofMembers.size() < leastMembers) {
@@ -166,50 +168,53 @@ public final class ColdStart {
                         .formatted(leastMembers, ofMembers.size()));
               }
               return ask(
-                      survey,
+                      statusRequest,
                       nodes.stream().map(LogOwner::keeper),
-                      survey.era() == 0 ? LOOK_MILLIS : SEAL_MILLIS)
+                      statusRequest.era() == 0 ? LOOK_MILLIS : SEAL_MILLIS)
                   .thenApply(ofNodes -> new Candidates(ofMembers, ofNodes));
             });
   }
 
-  private CompletableFuture<Map<String, Report>> ask(
-      Survey survey, Stream<LogOwner> owners, long millis) {
-    return setup
-        .atHome(LogOwner.askAll(setup.network(), owners, survey.encode(), millis, Report::decode))
+  private CompletableFuture<Map<String, StatusReport>> ask(
+      StatusRequest statusRequest, Stream<LogOwner> owners, long millis) {
+    return context
+        .atHome(
+            LogOwner.askAll(
+                context.network(), owners, statusRequest.encode(), millis, StatusReport::decode))
         .thenApply(
             reports -> {
-              if (survey.era() != 0
-                  && reports.values().stream().anyMatch(report -> report.era() != survey.era())) {
+              if (statusRequest.era() != 0
+                  && reports.values().stream()
+                      .anyMatch(report -> report.era() != statusRequest.era())) {
                 throw new HindsightException(ErrorCode.NOT_READY, "another member's cold start");
               }
               return reports;
             });
   }
 
-  private CompletableFuture<Hearing> hear(
+  private CompletableFuture<RecoveryQuorum> hear(
       Candidates all, Set<String> unwritable, Map<String, GatewayReport> marks, StartOrder order) {
     Candidates heard = RivalClusters.keepOne(all);
-    int level = setup.network().level();
+    int level = context.network().level();
     Candidates eligible = level < RivalBranches.LEVEL ? heard : heard.eligible();
     return fetch(eligible.best(order))
         .thenApply(
             best -> {
               fetched = best;
-              setup
+              context
                   .locator()
                   .accept(best.stages.stream().map(stage -> stage.catalog().layout()).toList());
               Stage last = best.stages.getLast();
-              List<String> registered = last.keeping().liveGateways(last.catalog());
-              GatewayHearing ofGateways =
-                  new GatewayHearing(
+              List<String> registered = last.membership().liveGateways(last.catalog());
+              GatewayQuorum ofGateways =
+                  new GatewayQuorum(
                       marks,
                       HighWaterMark.of(last.catalog()),
                       registered,
-                      setup.lessorsAmong(registered),
-                      eligible.ledgerLooksIntact(setup.members().size()),
+                      context.lessorsAmong(registered),
+                      eligible.ledgerLooksIntact(context.members().size()),
                       order.nodesGivenUp(last.catalog().layout()));
-              return new Hearing(
+              return new RecoveryQuorum(
                   heard,
                   unwritable,
                   unusedNodes(last),
@@ -228,9 +233,9 @@ public final class ColdStart {
   /** The replica nodes of this member's configuration that a log has neither used nor removed. */
   private List<String> unusedNodes(Stage last) {
     // A log of an earlier release does not list the nodes that have left its first layout.
-    return setup.replicaNodes().stream()
-        .filter(node -> !last.keeping().known().contains(node) && !last.hasRemoved(node))
-        .filter(node -> setup.firstLayout().shardsOn(node).isEmpty())
+    return context.replicaNodes().stream()
+        .filter(node -> !last.membership().known().contains(node) && !last.hasRemoved(node))
+        .filter(node -> context.firstLayout().shardsOn(node).isEmpty())
         .toList();
   }
 
@@ -244,16 +249,16 @@ public final class ColdStart {
     CompletableFuture<KeptLog> whole =
         best.isEmpty()
             ? CompletableFuture.completedFuture(
-                new KeptLog(Outline.EMPTY, new LedgerState(setup.firstLayout())))
+                new KeptLog(LogOutline.EMPTY, new LedgerState(context.firstLayout())))
             : LogPage.fetch(
-                    setup.network(),
+                    context.network(),
                     best.get().owner(),
                     new LogPage.Request(LogPage.ANY, 0, last.index()),
                     records ->
                         CompletableFuture.runAsync(
-                            () -> records.forEach(reader::add), setup.aside()))
+                            () -> records.forEach(reader::add), context.aside()))
                 .thenApply(_ -> reader.log());
-    return setup.atHome(
+    return context.atHome(
         whole.thenApplyAsync(
             log -> {
               if (!log.outline().lineage().contains(last)) {
@@ -262,24 +267,26 @@ public final class ColdStart {
               List<byte[]> image = log.image();
               return new Fetched(log.outline(), image, Stage.allOf(log));
             },
-            setup.aside()));
+            context.aside()));
   }
 
-  private Seed seed(Hearing hearing, long era) {
-    hearing.requireEnough();
+  private Seed seed(RecoveryQuorum quorum, long era) {
+    quorum.requireEnough();
     Fetched best = requireNonNull(fetched);
     fetched = null;
     // Each report came after its sender's level. A new cluster has no earlier release to go back
     // to.
-    int known = setup.network().level();
+    int known = context.network().level();
     boolean isNew = known == 0 && best.outline.last().equals(Position.NONE);
     int level = isNew ? Release.OWN.highestLevel() : known;
     return new Seed(
         era,
         best.outline.last().index() + 1,
-        hearing.isForced(),
-        List.copyOf(hearing.heard().members().keySet()),
+        quorum.isForced(),
+        List.copyOf(quorum.heard().members().keySet()),
         KeptLog.beginning(
-            best.image, hearing.begin(era, level, setup.random()), setup.timeOfDay().getAsLong()));
+            best.image,
+            quorum.begin(era, level, context.random()),
+            context.timeOfDay().getAsLong()));
   }
 }

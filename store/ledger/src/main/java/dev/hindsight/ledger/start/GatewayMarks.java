@@ -3,7 +3,7 @@ package dev.hindsight.ledger.start;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.protocol.GatewayReport;
 import dev.hindsight.ledger.protocol.LogOwner;
-import dev.hindsight.ledger.protocol.Setup;
+import dev.hindsight.ledger.protocol.MemberContext;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,7 +20,7 @@ final class GatewayMarks {
   /** For a gateway that is starting along with the ledger. */
   private static final long PATIENCE_MICROS = 5_000_000;
 
-  private final Setup setup;
+  private final MemberContext context;
 
   /** One that falls silent is still believed. */
   private final Map<String, GatewayReport> reports = new TreeMap<>();
@@ -29,8 +29,8 @@ final class GatewayMarks {
 
   private long patienceEndMicros = Long.MAX_VALUE;
 
-  GatewayMarks(Setup setup) {
-    this.setup = setup;
+  GatewayMarks(MemberContext context) {
+    this.context = context;
   }
 
   /** It must end before keepers are asked, or a running ledger may get past their reports. */
@@ -45,13 +45,13 @@ final class GatewayMarks {
 
   /** Gives the reports of those that will renew no earlier era's lease. */
   CompletableFuture<Map<String, GatewayReport>> seal(long era) {
-    return ask(setup.lessorsAmong(registered), era);
+    return ask(context.lessorsAmong(registered), era);
   }
 
   private CompletableFuture<Map<String, GatewayReport>> ask(List<String> gateways, long era) {
-    return setup.atHome(
+    return context.atHome(
         LogOwner.askAll(
-            setup.network(),
+            context.network(),
             gateways.stream().map(LogOwner::gateway),
             GatewayReport.request(era),
             ANSWER_MILLIS,
@@ -67,13 +67,15 @@ final class GatewayMarks {
 
   List<String> names() {
     List<String> configured =
-        setup.network().level() < Release.SECOND_LEVEL ? List.of() : setup.safeguards().gateways();
+        context.network().level() < Release.SECOND_LEVEL
+            ? List.of()
+            : context.safeguards().gateways();
     return Stream.concat(configured.stream(), registered.stream()).distinct().toList();
   }
 
   /** Whether some gateway has yet to answer, for a few seconds from the first call. */
   boolean areAwaited() {
-    long nowMicros = setup.home().nowMicros();
+    long nowMicros = context.home().nowMicros();
     patienceEndMicros = Math.min(patienceEndMicros, nowMicros + PATIENCE_MICROS);
     return nowMicros < patienceEndMicros && !reports.keySet().containsAll(names());
   }

@@ -8,8 +8,8 @@ import dev.hindsight.catalog.LegacyGap;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.keeper.StatusReport;
+import dev.hindsight.ledger.log.LogOutline;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -20,7 +20,7 @@ import java.util.function.Predicate;
  *
  * @param catalog the one at that log's end
  */
-record ReplicaCommits(Map<String, Report> reports, Outline best, Catalog catalog) {
+record ReplicaCommits(Map<String, StatusReport> reports, LogOutline best, Catalog catalog) {
 
   /**
    * A replica applies only what has settled. So if one is ahead of the best log, keepers have lost
@@ -51,7 +51,7 @@ record ReplicaCommits(Map<String, Report> reports, Outline best, Catalog catalog
   }
 
   private boolean isAhead(String node, IntPredicate shards) {
-    Report report = reports.get(node);
+    StatusReport report = reports.get(node);
     return report != null
         && report.applied().entrySet().stream()
             .filter(folder -> shards.test(folder.getKey()))
@@ -69,13 +69,14 @@ record ReplicaCommits(Map<String, Report> reports, Outline best, Catalog catalog
   }
 
   /** Whether an earlier forced start accounts for a commit that the log lacks. */
-  private boolean isOfAnotherHistory(Report report, int shard, long commit) {
-    if (report.notes().ancestry().name() != best.ancestry().name()
+  private boolean isOfAnotherHistory(StatusReport report, int shard, long commit) {
+    if (report.metadata().ancestry().name() != best.ancestry().name()
         || commit < best.ancestry().firstVersion()) {
       return true;
     }
     boolean known = shard < catalog.layout().shards().size();
-    if ((!known && commit <= catalog.version()) || commit - catalog.version() >= Hearing.SKIP / 2) {
+    if ((!known && commit <= catalog.version())
+        || commit - catalog.version() >= RecoveryQuorum.SKIP / 2) {
       // Only another forced start skips so far, and this one may have replaced it.
       return best.ancestry().name() != Ancestry.FIRST.name();
     }
@@ -83,7 +84,7 @@ record ReplicaCommits(Map<String, Report> reports, Outline best, Catalog catalog
   }
 
   private boolean lacks(int shard, long commit) {
-    if (shard == Report.NO_SHARD) {
+    if (shard == StatusReport.NO_SHARD) {
       return best.last().era() == 0 && commit > catalog.version();
     }
     return commit > (shard < catalog.layout().shards().size() ? catalog.lastCommit(shard) : 0)
@@ -100,7 +101,7 @@ record ReplicaCommits(Map<String, Report> reports, Outline best, Catalog catalog
 
   /** The lost entries may have made the shard, or given it to the node. */
   private boolean isReplicaOf(Store store, String node, int id) {
-    Report report = requireNonNull(reports.get(node));
+    StatusReport report = requireNonNull(reports.get(node));
     return catalog.layout().shardsOf(store.id()).stream()
             .anyMatch(
                 shard -> shard.id() == id && shard.nodes().contains(node) && !shard.isMirror(node))

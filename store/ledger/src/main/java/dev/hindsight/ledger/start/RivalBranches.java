@@ -1,9 +1,9 @@
 package dev.hindsight.ledger.start;
 
 import dev.hindsight.core.Release;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.ledger.keeper.Standing;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.keeper.LogState;
+import dev.hindsight.ledger.keeper.StatusReport;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.Position;
 import java.util.Comparator;
 import java.util.List;
@@ -39,33 +39,33 @@ final class RivalBranches {
   private RivalBranches() {}
 
   /** The logs that give way despite their eras. Keepers set them aside, and fence their stores. */
-  static Set<Outline> leftBehind(Candidates heard) {
-    List<Outline> logs =
+  static Set<LogOutline> leftBehind(Candidates heard) {
+    List<LogOutline> logs =
         heard.reports().flatMap(report -> Stream.ofNullable(report.log())).distinct().toList();
     return logs.stream()
         .filter(log -> logs.stream().anyMatch(other -> givesWay(log, other, heard)))
         .collect(Collectors.toSet());
   }
 
-  private static boolean givesWay(Outline log, Outline other, Candidates heard) {
+  private static boolean givesWay(LogOutline log, LogOutline other, Candidates heard) {
     return log.ancestry().name() == other.ancestry().name()
         && log.last().era() > other.lastSettled().era()
         && log.lacksSettledOf(other)
         && Side.BY_STRENGTH.compare(sideOf(log, other, heard), sideOf(other, log, heard)) < 0;
   }
 
-  private static Side sideOf(Outline log, Outline rival, Candidates heard) {
+  private static Side sideOf(LogOutline log, LogOutline rival, Candidates heard) {
     Position own = log.lineage().at(log.lineage().lastSharedIndex(rival.lineage()) + 1);
-    List<Report> keepers = having(own, heard.nodes());
+    List<StatusReport> keepers = having(own, heard.nodes());
     int members = having(own, heard.members()).size();
     return new Side(
         2 * members > heard.members().size()
-            && keepers.stream().anyMatch(each -> each.notes().standing() == Standing.CURRENT),
+            && keepers.stream().anyMatch(each -> each.metadata().logState() == LogState.CURRENT),
         keepers.size(),
         members);
   }
 
-  private static List<Report> having(Position entry, Map<String, Report> reports) {
+  private static List<StatusReport> having(Position entry, Map<String, StatusReport> reports) {
     return reports.values().stream()
         .filter(report -> report.hasLog(log -> log.lineage().contains(entry)))
         .toList();

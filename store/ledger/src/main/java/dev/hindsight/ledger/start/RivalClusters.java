@@ -3,7 +3,7 @@ package dev.hindsight.ledger.start;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.StatusReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ final class RivalClusters {
         heard
             .reports()
             .filter(report -> report.log() != null)
-            .map(Report::firstEra)
+            .map(StatusReport::firstEra)
             .filter(era -> era != FirstEra.UNKNOWN)
             .distinct()
             .map(
@@ -63,17 +63,19 @@ final class RivalClusters {
     return new Candidates(emptyForeign(heard.members(), best), emptyForeign(heard.nodes(), best));
   }
 
-  private static List<String> withLogOf(long firstEra, Map<String, Report> reports) {
+  private static List<String> withLogOf(long firstEra, Map<String, StatusReport> reports) {
     return reports.entrySet().stream()
         .filter(each -> each.getValue().log() != null && each.getValue().firstEra() == firstEra)
         .map(Map.Entry::getKey)
         .toList();
   }
 
-  private static Map<String, Report> emptyForeign(Map<String, Report> reports, Claim own) {
-    Map<String, Report> left = new TreeMap<>(reports);
+  private static Map<String, StatusReport> emptyForeign(
+      Map<String, StatusReport> reports, Claim own) {
+    Map<String, StatusReport> left = new TreeMap<>(reports);
     left.replaceAll(
-        (_, report) -> report.isForeignTo(own.firstEra) ? Report.empty(report.era()) : report);
+        (_, report) ->
+            report.isForeignTo(own.firstEra) ? StatusReport.empty(report.era()) : report);
     return left;
   }
 }

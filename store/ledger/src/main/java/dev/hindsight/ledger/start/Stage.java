@@ -4,17 +4,17 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.log.Entry;
-import dev.hindsight.ledger.state.Keeping;
+import dev.hindsight.ledger.state.KeeperMembership;
 import dev.hindsight.ledger.state.KeptLog;
 import java.util.ArrayList;
 import java.util.List;
 
 /** One of the states that a log leads through, from its last settled entry to its end. */
-record Stage(Catalog catalog, Keeping keeping) {
+record Stage(Catalog catalog, KeeperMembership membership) {
   /** It uses the log up. A forced start has answered for all that lies before it. */
   static List<Stage> allOf(KeptLog log) {
     List<Stage> stages =
-        new ArrayList<>(List.of(new Stage(log.state().catalog(), log.state().keeping())));
+        new ArrayList<>(List.of(new Stage(log.state().catalog(), log.state().membership())));
     log.playOut(
         new KeptLog.Observer() {
           @Override
@@ -23,7 +23,7 @@ record Stage(Catalog catalog, Keeping keeping) {
               stages.clear();
             }
             if (entry.content().reconfigures() || entry.position().equals(log.outline().last())) {
-              stages.add(new Stage(after, log.state().keeping()));
+              stages.add(new Stage(after, log.state().membership()));
             }
           }
         });

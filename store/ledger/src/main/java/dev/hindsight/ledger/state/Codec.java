@@ -3,9 +3,9 @@ package dev.hindsight.ledger.state;
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -212,8 +212,8 @@ public final class Codec {
           out.number(0).number(version).list(previous, Encoder::number);
       case Outcome.Duplicate(long version, List<Integer> shards) ->
           out.number(1).number(version).list(shards, (_, shard) -> out.number(shard));
-      case Outcome.Incarnation(long incarnation, long lastCommit, History history) ->
-          history.encode(out.number(2).number(incarnation).number(lastCommit));
+      case Outcome.Incarnation(long incarnation, long lastCommit, Timeline timeline) ->
+          timeline.encode(out.number(2).number(incarnation).number(lastCommit));
       case Outcome.Done _ -> out.number(3);
       case Outcome.Refused(Outcome.Reason reason, String message) ->
           out.number(4).number(reason.ordinal()).string(message);
@@ -226,7 +226,7 @@ public final class Codec {
     return switch (in.natural()) {
       case 0 -> new Outcome.Committed(in.number(), in.list(Decoder::number));
       case 1 -> new Outcome.Duplicate(in.number(), in.list(Decoder::natural));
-      case 2 -> new Outcome.Incarnation(in.number(), in.number(), History.decode(in));
+      case 2 -> new Outcome.Incarnation(in.number(), in.number(), Timeline.decode(in));
       case 3 -> new Outcome.Done();
       case 4 -> new Outcome.Refused(in.oneOf(REASONS), in.string());
       case 5 -> new Outcome.Delivered(in.number());

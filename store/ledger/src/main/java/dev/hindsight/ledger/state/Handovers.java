@@ -21,17 +21,17 @@ import org.jspecify.annotations.Nullable;
 final class Handovers implements KeeperRules {
   private static final int CANDIDATE_TICKS = 30;
 
-  private final Books books;
+  private final StateTables tables;
 
-  Handovers(Books books) {
-    this.books = books;
+  Handovers(StateTables tables) {
+    this.tables = tables;
   }
 
   /** It makes candidates of the new keepers. */
   @Override
   public Outcome.@Nullable Refused objectTo(Layout next) {
-    Layout now = books.catalog.layout();
-    if (Roster.of(next, books.catalog.outages().waived()).keepers().isEmpty()
+    Layout now = tables.catalog.layout();
+    if (Roster.of(next, tables.catalog.outages().waived()).keepers().isEmpty()
         && !next.liveStores().isEmpty()) {
       return Outcome.Refused.invalid(
           "every other store is waived, so none would keep the ledger's log");
@@ -40,7 +40,7 @@ final class Handovers implements KeeperRules {
     for (int store : changed(now, next)) {
       List<String> heirs = Roster.keepersOf(next, store);
       // A store whose keepers are gone for good can still be dropped, and added again.
-      if (books.keeping.handovers().containsKey(store)
+      if (tables.membership.handovers().containsKey(store)
           && !heirs.isEmpty()
           && !Roster.keepersOf(now, store).isEmpty()) {
         return new Outcome.Refused(
@@ -52,16 +52,16 @@ final class Handovers implements KeeperRules {
           .filter(node -> !Roster.keepersOf(now, store).contains(node))
           .forEach(awaited::add);
     }
-    books.keep(
+    tables.keep(
         draft ->
             awaited.forEach(
                 node ->
                     draft.candidates.compute(
                         node,
                         (_, old) ->
-                            new Keeping.Candidate(
+                            new KeeperMembership.Candidate(
                                 old != null && old.caughtUp(), CANDIDATE_TICKS))));
-    awaited.removeIf(node -> requireNonNull(books.keeping.candidates().get(node)).caughtUp());
+    awaited.removeIf(node -> requireNonNull(tables.membership.candidates().get(node)).caughtUp());
     return awaited.isEmpty()
         ? null
         : new Outcome.Refused(
@@ -71,8 +71,8 @@ final class Handovers implements KeeperRules {
 
   @Override
   public void begin(Layout before) {
-    Layout now = books.catalog.layout();
-    books.keep(
+    Layout now = tables.catalog.layout();
+    tables.keep(
         draft -> {
           now.shards().forEach(shard -> draft.known.addAll(shard.nodes()));
           for (int store : changed(before, now)) {
@@ -83,16 +83,17 @@ final class Handovers implements KeeperRules {
                   .ifPresent(open -> former.addAll(open.former()));
               drop(store, before, draft);
             }
-            draft.handovers.put(store, new Keeping.Handover(List.copyOf(former), books.index));
+            draft.handovers.put(
+                store, new KeeperMembership.Handover(List.copyOf(former), tables.index));
             Roster.keepersOf(now, store).forEach(draft.candidates::remove);
           }
         });
   }
 
-  private void drop(int store, Layout before, Keeping.Draft draft) {
+  private void drop(int store, Layout before, KeeperMembership.Draft draft) {
     before.shards().stream()
         .filter(shard -> shard.store() == store && !shard.isDropped())
-        .forEach(shard -> draft.unheld.put(shard.id(), books.index));
+        .forEach(shard -> draft.unheld.put(shard.id(), tables.index));
     draft.waived.remove(store);
     draft.fenced.remove(store);
     age(draft);
@@ -106,16 +107,16 @@ final class Handovers implements KeeperRules {
   }
 
   void caughtUp(String node) {
-    books.keep(
+    tables.keep(
         draft ->
             draft.candidates.computeIfPresent(
-                node, (_, old) -> new Keeping.Candidate(true, old.ticksLeft())));
+                node, (_, old) -> new KeeperMembership.Candidate(true, old.ticksLeft())));
   }
 
   void complete(int store, long index) {
-    Keeping.Handover open = books.keeping.handovers().get(store);
+    KeeperMembership.Handover open = tables.membership.handovers().get(store);
     if (open != null && open.index() == index) {
-      books.keep(
+      tables.keep(
           draft -> {
             draft.handovers.remove(store);
             draft.unheld.values().removeIf(drop -> drop == index);
@@ -124,20 +125,20 @@ final class Handovers implements KeeperRules {
     }
   }
 
-  private void age(Keeping.Draft draft) {
+  private void age(KeeperMembership.Draft draft) {
     draft.young &=
-        books.catalog.layout().liveStores().stream()
+        tables.catalog.layout().liveStores().stream()
             .map(Store::id)
             .anyMatch(draft.handovers::containsKey);
   }
 
   void tick() {
-    if (!books.keeping.candidates().isEmpty()) {
-      books.keep(
+    if (!tables.membership.candidates().isEmpty()) {
+      tables.keep(
           draft -> {
             draft.candidates.values().removeIf(old -> old.ticksLeft() == 0);
             draft.candidates.replaceAll(
-                (_, old) -> new Keeping.Candidate(old.caughtUp(), old.ticksLeft() - 1));
+                (_, old) -> new KeeperMembership.Candidate(old.caughtUp(), old.ticksLeft() - 1));
           });
     }
   }

@@ -7,8 +7,8 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.LogRecord;
-import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Packing;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.log.Proposal;
@@ -55,7 +55,7 @@ public final class KeptLog {
         case LogRecord.State(byte[] bytes) -> state.add(bytes);
         case LogRecord.Logged(Entry entry) when log != null -> log.append(entry, observer);
         case LogRecord.Logged(Entry entry) -> unsettled.add(entry);
-        case LogRecord.Seam(Outline outline) -> {
+        case LogRecord.Seam(LogOutline outline) -> {
           log = new KeptLog(outline, LedgerState.decode(takeState()));
           log.unsettled.addAll(unsettled);
         }
@@ -79,10 +79,10 @@ public final class KeptLog {
 
   private final LedgerState state;
   private final Deque<Entry> unsettled = new ArrayDeque<>();
-  private Outline outline;
+  private LogOutline outline;
 
   /** A log that is settled to its end. */
-  public KeptLog(Outline outline, LedgerState state) {
+  public KeptLog(LogOutline outline, LedgerState state) {
     this.outline = outline;
     this.state = state;
   }
@@ -95,7 +95,7 @@ public final class KeptLog {
     return reader.log();
   }
 
-  public Outline outline() {
+  public LogOutline outline() {
     return outline;
   }
 

@@ -33,33 +33,33 @@ public final class LedgerState {
   /** Of each kind. Entries wait while they are gathered. */
   private static final int NOTES_PER_REPLY = 4096;
 
-  private final Books books;
+  private final StateTables tables;
   private final Handovers handovers;
   private final WriteRules rules;
   private final Recovery recovery;
 
   public LedgerState(Layout layout) {
-    this(Books.of(layout));
+    this(StateTables.of(layout));
   }
 
-  LedgerState(Books books) {
-    this.books = books;
-    handovers = new Handovers(books);
-    rules = new WriteRules(books, handovers);
-    recovery = new Recovery(books, handovers);
+  LedgerState(StateTables tables) {
+    this.tables = tables;
+    handovers = new Handovers(tables);
+    rules = new WriteRules(tables, handovers);
+    recovery = new Recovery(tables, handovers);
   }
 
   public Catalog catalog() {
-    return books.catalog;
+    return tables.catalog;
   }
 
-  public Keeping keeping() {
-    return books.keeping;
+  public KeeperMembership membership() {
+    return tables.membership;
   }
 
   /** Write ids that began below this version are refused. */
   public long floor() {
-    return books.settled.floor();
+    return tables.settled.floor();
   }
 
   /** What a commit with this key would give, or null if the key is not known. */
@@ -69,27 +69,27 @@ public final class LedgerState {
 
   /** The idempotency keys of the writes up to a version, as a {@link KeyTable} for a backup. */
   public byte[] keysToSave(long version) {
-    return books.settled.keysToSave(version);
+    return tables.settled.keysToSave(version);
   }
 
   /** Those that are too old for {@link #keysToSave}, as {@link Command.Expire} takes them. */
   public byte[] expiredKeysToSave(long version) {
-    return books.settled.expiredKeysToSave(version);
+    return tables.settled.expiredKeysToSave(version);
   }
 
   /** Hears the time of an entry that has just been executed, and the version before it. */
   void stamp(long versionBefore, long millis) {
-    books.settled.followLevel(catalog().level());
-    books.settled.setClock(millis);
-    books.times.add(versionBefore, catalog().version(), millis);
-    books.homeChanges.dropWhile(version -> !books.times.covers(version - 1));
-    books.unplaced.dropWhile(version -> !books.times.covers(version - 1));
+    tables.settled.followLevel(catalog().level());
+    tables.settled.setClock(millis);
+    tables.times.add(versionBefore, catalog().version(), millis);
+    tables.homeChanges.dropWhile(version -> !tables.times.covers(version - 1));
+    tables.unplaced.dropWhile(version -> !tables.times.covers(version - 1));
   }
 
   private void requireChanges(long history, long after) {
-    if (history != catalog().history().name()
-        || !books.times.covers(after)
-        || !books.homeChanges.covers(after)) {
+    if (history != catalog().timeline().name()
+        || !tables.times.covers(after)
+        || !tables.homeChanges.covers(after)) {
       throw new HindsightException(
           ErrorCode.VERSION_GONE, "the ledger does not have the changes after version " + after);
     }
@@ -99,7 +99,7 @@ public final class LedgerState {
   public UnplacedDeletes.Recalled unplacedDeletes(
       long history, int store, long after, long through) {
     requireChanges(history, after);
-    return books.unplaced.between(store, after, through);
+    return tables.unplaced.between(store, after, through);
   }
 
   /** Of the first versions in a range that is not empty. It may fail as {@code VERSION_GONE}. */
@@ -107,22 +107,22 @@ public final class LedgerState {
     requireChanges(history, after);
     long limit =
         Math.min(
-            books.homeChanges.limit(after, through, NOTES_PER_REPLY),
-            books.settled.keyLimit(after, NOTES_PER_REPLY));
-    List<CommitNotes.Time> times = books.times.between(after, limit, NOTES_PER_REPLY);
+            tables.homeChanges.limit(after, through, NOTES_PER_REPLY),
+            tables.settled.keyLimit(after, NOTES_PER_REPLY));
+    List<CommitNotes.Time> times = tables.times.between(after, limit, NOTES_PER_REPLY);
     long end = times.getLast().through();
     return new CommitNotes(
-        end, times, books.homeChanges.between(after, end), books.settled.keysBetween(after, end));
+        end, times, tables.homeChanges.between(after, end), tables.settled.keysBetween(after, end));
   }
 
   /**
    * While any store is out of service, staged batches are kept: they may belong to its lost writes.
    */
   public ShardCommits commits(int shard, long afterVersion) {
-    if (!books.shards.has(shard)) {
+    if (!tables.shards.has(shard)) {
       throw new HindsightException(ErrorCode.NOT_FOUND, "there is no shard id " + shard);
     }
-    ShardHistory history = books.shards.get(shard);
+    ShardHistory history = tables.shards.get(shard);
     return new ShardCommits(
         history.after(afterVersion),
         history.lastCommit(),
@@ -130,21 +130,21 @@ public final class LedgerState {
         catalog().layout().epoch(),
         catalog().outages().stores() == 0 ? floor() : 0,
         history.confirmed(),
-        catalog().history().name(),
-        books.shards.unstaged.after(shard, afterVersion));
+        catalog().timeline().name(),
+        tables.shards.unstaged.after(shard, afterVersion));
   }
 
   /** The shard's last commit that a majority of its voters is known to have synced. */
   public long confirmed(int shard) {
-    return books.shards.get(shard).confirmed();
+    return tables.shards.get(shard).confirmed();
   }
 
   /** Runs one command of the entry with this index. */
   public Outcome execute(Command command, long index) {
     // To go on by an earlier level's rules would make this member differ from the others.
     Release.OWN.requireKnownLevel("this node", catalog().level());
-    books.index = index;
-    books.settled.followLevel(catalog().level());
+    tables.index = index;
+    tables.settled.followLevel(catalog().level());
     return switch (command) {
       case Command.Commit commit ->
           rules.explain(
@@ -162,12 +162,15 @@ public final class LedgerState {
       case Command.Remember(byte[] keys) -> rules.remember(keys);
       case Command.Incarnate incarnate -> incarnate(incarnate);
       case Command.Applied(Command.Holder replica, long version) ->
-          books.shards.applied(catalog().layout(), replica, version);
-      case Command.Expire(byte[] hashes) -> done(() -> books.settled.expired.takeOver(hashes));
+          tables.shards.applied(catalog().layout(), replica, version);
+      case Command.Expire(byte[] hashes) -> done(() -> tables.settled.expired.takeOver(hashes));
       case Command.Register(String gateway) -> done(() -> recovery.register(gateway));
       case Command.Barrier _ -> DONE;
       case Command.DropBarrier(int shard) ->
-          keeping().objectionToDeleting(shard).<Outcome>map(Outcome.Refused::invalid).orElse(DONE);
+          membership()
+              .objectionToDeleting(shard)
+              .<Outcome>map(Outcome.Refused::invalid)
+              .orElse(DONE);
       case Command.Tick _ -> done(this::tick);
       case Command.Begin begin -> done(() -> recovery.begin(begin));
       case Command.CaughtUp(String node) -> done(() -> handovers.caughtUp(node));
@@ -191,45 +194,45 @@ public final class LedgerState {
   }
 
   private void tick() {
-    books.settled.tick(catalog().version());
+    tables.settled.tick(catalog().version());
     handovers.tick();
   }
 
   private Outcome incarnate(Command.Incarnate command) {
-    if (!books.shards.has(command.shard())
+    if (!tables.shards.has(command.shard())
         || !catalog().layout().shard(command.shard()).nodes().contains(command.node())) {
       return Outcome.Refused.invalid(command.node() + " does not hold shard id " + command.shard());
     }
     int store = catalog().layout().shard(command.shard()).store();
-    return catalog().outages().covers(store) && !books.isSalvaging(store)
-        ? books.outage(Outcome.Reason.NOT_SETTLED, store)
-        : books.shards.incarnate(command, catalog().history());
+    return catalog().outages().covers(store) && !tables.isSalvaging(store)
+        ? tables.outage(Outcome.Reason.NOT_SETTLED, store)
+        : tables.shards.incarnate(command, catalog().timeline());
   }
 
   public void encode(Encoder out) {
-    books.catalog.encode(out);
-    books.shards.encode(out);
-    books.settled.encode(out);
-    books.settled.encodeStores(out);
-    books.recent.encode(out);
-    books.keeping.encode(out);
+    tables.catalog.encode(out);
+    tables.shards.encode(out);
+    tables.settled.encode(out);
+    tables.settled.encodeStores(out);
+    tables.recent.encode(out);
+    tables.membership.encode(out);
     if (catalog().level() >= Release.SECOND_LEVEL) {
-      books.recent.encodeByStore(out);
-      out.list(books.keeping.gateways(), Encoder::string);
+      tables.recent.encodeByStore(out);
+      out.list(tables.membership.gateways(), Encoder::string);
     }
     if (catalog().level() >= Release.THIRD_LEVEL) {
-      books.settled.encodeDates(out);
+      tables.settled.encodeDates(out);
     }
-    books.times.encode(out);
-    books.homeChanges.encode(out);
+    tables.times.encode(out);
+    tables.homeChanges.encode(out);
 
-    books.settled.expired.encode(out);
-    if (!books.unplaced.isUnused()) {
-      if (books.settled.expired.isEmpty()) {
+    tables.settled.expired.encode(out);
+    if (!tables.unplaced.isUnused()) {
+      if (tables.settled.expired.isEmpty()) {
         // An empty list may be left out only at the end.
         out.number(0);
       }
-      books.unplaced.encode(out);
+      tables.unplaced.encode(out);
     }
   }
 
@@ -238,25 +241,28 @@ public final class LedgerState {
     ShardHistories shards = ShardHistories.decode(in);
     SettledWrites settled = SettledWrites.decode(in);
     settled.decodeStores(in);
-    Books books = new Books(catalog, shards, settled, RecentWrites.decode(in), Keeping.decode(in));
+    StateTables tables =
+        new StateTables(
+            catalog, shards, settled, RecentWrites.decode(in), KeeperMembership.decode(in));
     if (catalog.level() >= Release.SECOND_LEVEL) {
-      books.recent.decodeByStore(in);
-      books.keeping = books.keeping.with(read -> read.gateways.addAll(in.list(Decoder::string)));
+      tables.recent.decodeByStore(in);
+      tables.membership =
+          tables.membership.with(read -> read.gateways.addAll(in.list(Decoder::string)));
     }
     if (catalog.level() >= Release.THIRD_LEVEL) {
       settled.decodeDates(in);
     }
     if (in.hasMore()) {
-      books.times.decode(in);
-      books.homeChanges.decode(in);
-      books.settled.expired.decode(in);
+      tables.times.decode(in);
+      tables.homeChanges.decode(in);
+      tables.settled.expired.decode(in);
     }
     if (in.hasMore()) {
-      books.unplaced.decode(in);
+      tables.unplaced.decode(in);
     }
     if (in.hasMore()) {
       throw Decoder.malformed("the ledger's state goes on past its end");
     }
-    return new LedgerState(books);
+    return new LedgerState(tables);
   }
 }

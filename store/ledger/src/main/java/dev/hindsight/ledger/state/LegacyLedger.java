@@ -28,7 +28,7 @@ public final class LegacyLedger {
           .toList();
   private static final int MOST_PROVEN_COMMITS = 4_096;
 
-  private final Books books;
+  private final StateTables tables;
   private final LedgerState today;
   private final LegacyRecovery recovery;
   private final LegacyRebuilds rebuilds;
@@ -38,40 +38,40 @@ public final class LegacyLedger {
   /** With no snapshot, the log is replayed from its beginning. */
   public LegacyLedger(@Nullable Decoder snapshot, boolean beganInFormatOne) {
     this.beganInFormatOne = beganInFormatOne;
-    books = snapshot == null ? Books.of(Layout.EMPTY) : decodeBooks(snapshot);
-    books.settled.useLegacyLimits(true);
-    today = new LedgerState(books);
-    recovery = new LegacyRecovery(books);
-    rebuilds = new LegacyRebuilds(books, recovery);
-    rules = new WriteRules(books, recovery);
+    tables = snapshot == null ? StateTables.of(Layout.EMPTY) : decodeBooks(snapshot);
+    tables.settled.useLegacyLimits(true);
+    today = new LedgerState(tables);
+    recovery = new LegacyRecovery(tables);
+    rebuilds = new LegacyRebuilds(tables, recovery);
+    rules = new WriteRules(tables, recovery);
     if (snapshot != null) {
       decodeAdditions(snapshot);
     }
   }
 
-  private static Books decodeBooks(Decoder in) {
+  private static StateTables decodeBooks(Decoder in) {
     Catalog catalog = LegacyCatalog.decode(in);
     ShardHistories shards = new ShardHistories();
     catalog.layout().shards().forEach(_ -> shards.all.add(ShardHistory.decode(in)));
-    return new Books(
+    return new StateTables(
         catalog,
         shards,
         SettledWrites.decode(in),
         RecentWrites.decode(in, LegacyCatalog::record),
-        Keeping.NONE);
+        KeeperMembership.NONE);
   }
 
   /** Each format added to the end of a snapshot. */
   private void decodeAdditions(Decoder in) {
-    int shards = books.shards.all.size();
-    books.shards.lastIncarnation = in.number();
+    int shards = tables.shards.all.size();
+    tables.shards.lastIncarnation = in.number();
     rebuilds.lastNonce = in.fixed();
     // These replicas were ahead of the ledger. A cold start finds that out by itself.
     while (in.hasMore() && in.below(shards + 1) < shards) {
       in.string();
     }
     if (in.hasMore()) {
-      books.shards.unstaged = UnstagedWrites.decode(in);
+      tables.shards.unstaged = UnstagedWrites.decode(in);
     }
     if (in.hasMore()) {
       rebuilds.decodeParts(in);
@@ -83,13 +83,13 @@ public final class LegacyLedger {
     if (in.hasMore()) {
       recovery.objector = in.string();
       recovery.objectedThrough = in.number();
-      books.shards.all.forEach(history -> history.confirm(in.number()));
+      tables.shards.all.forEach(history -> history.confirm(in.number()));
     }
     for (int shard = 0; shard < shards && in.hasMore(); shard++) {
       recovery.gapsOf(shard).addAll(in.list(_ -> new LegacyGap(in.number(), in.number(), false)));
     }
     if (in.hasMore()) {
-      books.settled.decodeStores(in);
+      tables.settled.decodeStores(in);
     }
   }
 
@@ -131,13 +131,13 @@ public final class LegacyLedger {
 
   /** From format 4 on, a release's entries follow the beginning of an era. */
   private boolean hasEras() {
-    return books.catalog.settings().containsKey(LegacyEras.KEY);
+    return tables.catalog.settings().containsKey(LegacyEras.KEY);
   }
 
   private void open(Layout layout) {
-    if (books.catalog.version() == 0 && books.catalog.layout().epoch() == 0 && !hasEras()) {
-      books.catalog = Catalog.of(layout);
-      books.followLayout();
+    if (tables.catalog.version() == 0 && tables.catalog.layout().epoch() == 0 && !hasEras()) {
+      tables.catalog = Catalog.of(layout);
+      tables.followLayout();
     }
   }
 
@@ -153,7 +153,7 @@ public final class LegacyLedger {
                 .record()
                 .operations()
                 .forEach(
-                    each -> books.recent.doubt(done.version(), LegacyCatalog.literalFor(each)));
+                    each -> tables.recent.doubt(done.version(), LegacyCatalog.literalFor(each)));
           }
           return hasEras() ? rules.settle(commit, outcome) : outcome;
         });
@@ -165,19 +165,19 @@ public final class LegacyLedger {
     boolean lenient =
         beganInFormatOne
             && !hasEras()
-            && books.shards.has(shard)
-            && report.version() <= books.catalog.version();
-    books.shards.applied(
-        books.catalog.layout(),
+            && tables.shards.has(shard)
+            && report.version() <= tables.catalog.version();
+    tables.shards.applied(
+        tables.catalog.layout(),
         report.replica(),
         lenient
-            ? Math.min(report.version(), books.shards.get(shard).lastCommit())
+            ? Math.min(report.version(), tables.shards.get(shard).lastCommit())
             : report.version());
   }
 
   private void confirm(int shard, long commit) {
-    if (books.shards.has(shard)) {
-      books.shards.get(shard).confirm(commit);
+    if (tables.shards.has(shard)) {
+      tables.shards.get(shard).confirm(commit);
     }
   }
 
@@ -191,7 +191,7 @@ public final class LegacyLedger {
   }
 
   private boolean wasRefused(Change.Setting setting) {
-    int settings = LegacyCatalog.countSettings(books.catalog.apply(setting));
+    int settings = LegacyCatalog.countSettings(tables.catalog.apply(setting));
     if (settings > WriteRules.MAX_SETTINGS) {
       return true;
     }
@@ -199,9 +199,9 @@ public final class LegacyLedger {
       return settings > (beganInFormatOne ? 1_024 : 16_384);
     }
     return setting.equals(PROVE)
-        && books.catalog.layout().shards().stream()
+        && tables.catalog.layout().shards().stream()
             .filter(shard -> !shard.isDropped())
-            .map(shard -> books.shards.get(shard.id()))
+            .map(shard -> tables.shards.get(shard.id()))
             .anyMatch(
                 history ->
                     history.links().filter(link -> link.version() > history.confirmed()).count()
@@ -219,13 +219,13 @@ public final class LegacyLedger {
         .mapToObj(
             store ->
                 "end the waiver of store %s, by starting its replicas or by 'cluster drop-store'"
-                    .formatted(books.catalog.layout().store(store).name()))
+                    .formatted(tables.catalog.layout().store(store).name()))
         .findFirst();
   }
 
   /** Those of its cold starts, oldest first. */
   public List<Long> eraNames() {
-    return LegacyEras.of(books.catalog).eras().stream().map(LegacyEras.Era::name).toList();
+    return LegacyEras.of(tables.catalog).eras().stream().map(LegacyEras.Era::name).toList();
   }
 
   private static Stream<Change.Setting> settingsOf(Catalog catalog) {
@@ -235,15 +235,15 @@ public final class LegacyLedger {
 
   /** Nothing may be replayed afterwards. */
   public LedgerState finish() {
-    books.settled.useLegacyLimits(false);
+    tables.settled.useLegacyLimits(false);
     List<Change.Setting> settings =
-        settingsOf(books.catalog)
+        settingsOf(tables.catalog)
             .filter(setting -> OBSOLETE_SETTINGS.stream().noneMatch(setting.key()::startsWith))
             .toList();
     List<List<LegacyGap>> gapsByShard = new ArrayList<>();
-    long bygone = LegacyEras.of(books.catalog).bygone();
-    for (Shard shard : books.catalog.layout().shards()) {
-      long last = books.shards.get(shard.id()).lastCommit();
+    long bygone = LegacyEras.of(tables.catalog).bygone();
+    for (Shard shard : tables.catalog.layout().shards()) {
+      long last = tables.shards.get(shard.id()).lastCommit();
       List<LegacyGap> gaps =
           Stream.concat(
                   recovery.gapsOf(shard.id()).stream(),
@@ -259,7 +259,7 @@ public final class LegacyLedger {
               .toList();
       gapsByShard.add(gaps);
     }
-    books.catalog = LegacyCatalog.upgraded(books.catalog.withOnly(settings), gapsByShard);
+    tables.catalog = LegacyCatalog.upgraded(tables.catalog.withOnly(settings), gapsByShard);
     return today;
   }
 }

@@ -44,19 +44,19 @@ final class LegacyRebuilds {
       List<String> bypassed,
       byte[] keys) {}
 
-  private final Books books;
+  private final StateTables tables;
   private final LegacyRecovery recovery;
   private final List<byte[]> parts = new ArrayList<>();
   private long nonceOfParts;
   long lastNonce;
 
-  LegacyRebuilds(Books books, LegacyRecovery recovery) {
-    this.books = books;
+  LegacyRebuilds(StateTables tables, LegacyRecovery recovery) {
+    this.tables = tables;
     this.recovery = recovery;
   }
 
   private Layout layout() {
-    return books.catalog.layout();
+    return tables.catalog.layout();
   }
 
   /** Keys as they were logged before they had stores. */
@@ -115,14 +115,14 @@ final class LegacyRebuilds {
     Layout known = Layout.decode(in);
     List<Tail> tails = in.list(_ -> new Tail(in.natural(), in.number(), in.list(Codec::link)));
     CommitRecord contents = LegacyCatalog.record(in);
-    Catalog before = books.catalog;
+    Catalog before = tables.catalog;
     if (nonce == lastNonce || !adopt(renewal, known, tails, contents)) {
       return;
     }
     if (!settings.isEmpty()) {
-      books.catalog = LegacyCatalog.withSettings(books.catalog, settings);
+      tables.catalog = LegacyCatalog.withSettings(tables.catalog, settings);
     }
-    books.followLayout();
+    tables.followLayout();
     Map<Integer, Long> lastCommits = new HashMap<>();
     tails.forEach(tail -> lastCommits.put(tail.shard, extend(tail)));
     if (renewal == null) {
@@ -131,13 +131,14 @@ final class LegacyRebuilds {
       delayHalves(tails);
       renew(renewal, before);
     }
-    keys.forEach(used -> books.settled.used(used.key, used.version, used.stores));
+    keys.forEach(used -> tables.settled.used(used.key, used.version, used.stores));
     lastNonce = nonce;
     parts.clear();
   }
 
   private long highestVersion() {
-    return Arrays.stream(books.shards.lastCommits()).reduce(books.catalog.version() - 1, Math::max);
+    return Arrays.stream(tables.shards.lastCommits())
+        .reduce(tables.catalog.version() - 1, Math::max);
   }
 
   /** Takes the replicas' layout and contents. Gives false if the rebuild was refused. */
@@ -147,7 +148,7 @@ final class LegacyRebuilds {
     boolean missedOne = renewal != null && renewal.epoch > epoch && !follows(renewal.epoch, epoch);
     Layout layout = known.epoch() > epoch ? known : layout();
     if (!WriteRules.isWellFormed(contents, layout)
-        || (!missedOne && layout.shards().size() < books.shards.all.size())
+        || (!missedOne && layout.shards().size() < tables.shards.all.size())
         || contents.shards().length > 0
         || tails.stream().anyMatch(tail -> tail.shard >= layout.shards().size())) {
       return false;
@@ -156,7 +157,7 @@ final class LegacyRebuilds {
       forgetWrites(layout);
     }
     try {
-      books.catalog = books.catalog.relaid(layout).apply(recounting(contents));
+      tables.catalog = tables.catalog.relaid(layout).apply(recounting(contents));
       return true;
     } catch (HindsightException conflict) {
       return false;
@@ -165,13 +166,13 @@ final class LegacyRebuilds {
 
   private void forgetWrites(Layout layout) {
     layout().shards().forEach(shard -> recovery.gapsOf(shard.id()).clear());
-    books.catalog =
-        LegacyCatalog.withoutContent(books.catalog, layout)
-            .skippedTo(books.catalog.version(), Map.of());
-    books.shards.all.clear();
-    books.shards.unstaged = new UnstagedWrites();
-    books.settled.forgetKeys();
-    books.followLayout();
+    tables.catalog =
+        LegacyCatalog.withoutContent(tables.catalog, layout)
+            .skippedTo(tables.catalog.version(), Map.of());
+    tables.shards.all.clear();
+    tables.shards.unstaged = new UnstagedWrites();
+    tables.settled.forgetKeys();
+    tables.followLayout();
   }
 
   /** Whether a version is at or after another, with no skip between them. */
@@ -181,12 +182,12 @@ final class LegacyRebuilds {
 
   /** Gives the shard's last commit. */
   private long extend(Tail tail) {
-    ShardHistory history = books.shards.get(tail.shard);
+    ShardHistory history = tables.shards.get(tail.shard);
     if (tail.base > history.lastCommit()) {
       long confirmed = history.confirmed();
       history = new ShardHistory(tail.base);
       history.confirm(confirmed);
-      books.shards.all.set(tail.shard, history);
+      tables.shards.all.set(tail.shard, history);
       recovery.gapsOf(tail.shard).clear();
     }
     Set<WriteId> known = history.links().map(Link::id).collect(Collectors.toSet());
@@ -217,14 +218,14 @@ final class LegacyRebuilds {
       Tail parent = byShard.get(half.parent());
       boolean unborn =
           (own == null || own.base < Math.max(1, half.bornVersion()))
-              && books.shards.get(half.id()).lastCommit() == half.bornVersion();
+              && tables.shards.get(half.id()).lastCommit() == half.bornVersion();
       if (parent != null && unborn && !half.retired()) {
-        long last = books.shards.get(half.parent()).lastCommit();
+        long last = tables.shards.get(half.parent()).lastCommit();
         boolean reachable = last == parent.base || !parent.links.isEmpty();
         long later = last - half.bornVersion();
         if (reachable && (later > 0 || (later < 0 && later % STRIDE == 0))) {
-          books.catalog = books.catalog.relaid(layout().withBirth(half.id(), last));
-          books.shards.all.set(half.id(), new ShardHistory(last));
+          tables.catalog = tables.catalog.relaid(layout().withBirth(half.id(), last));
+          tables.shards.all.set(half.id(), new ShardHistory(last));
         }
       }
     }
@@ -244,17 +245,17 @@ final class LegacyRebuilds {
       int id = shard.id();
       lastCommits.put(
           id,
-          shard.isDropped() ? drops.getOrDefault(id, version) : books.shards.get(id).lastCommit());
+          shard.isDropped() ? drops.getOrDefault(id, version) : tables.shards.get(id).lastCommit());
     }
-    books.catalog =
-        books
+    tables.catalog =
+        tables
             .catalog
             .relaid(layout().inEpoch(version))
-            .skippedTo(books.catalog.version(), lastCommits);
+            .skippedTo(tables.catalog.version(), lastCommits);
     layout().liveStores().forEach(store -> recovery.setBypassed(store.id(), false));
     recovery.objector = "";
     recovery.renew(LegacyEras.NONE.then(renewal.era, version - 1), version, renewal.bypassed);
-    books.settled.remember(renewal.keys, same -> same);
+    tables.settled.remember(renewal.keys, same -> same);
   }
 
   /** The replicas' counts took the place of the catalog's. */
@@ -262,7 +263,7 @@ final class LegacyRebuilds {
     List<CommitRecord.Effect> effects = new ArrayList<>();
     for (CommitRecord.Effect effect : contents.effects()) {
       long counted = requireNonNullElse(effect.loaded(), Counts.NONE).triples();
-      long known = books.catalog.counts(effect.store(), effect.predicate()).triples();
+      long known = tables.catalog.counts(effect.store(), effect.predicate()).triples();
       effects.add(
           counted == 0
               ? effect

@@ -60,7 +60,7 @@ final class LegacyRecovery implements KeeperRules {
     }
   }
 
-  private final Books books;
+  private final StateTables tables;
   private final Map<Integer, List<LegacyGap>> gaps = new HashMap<>();
 
   /** The node that has shown that commits were lost, or the empty string. */
@@ -68,25 +68,25 @@ final class LegacyRecovery implements KeeperRules {
 
   long objectedThrough;
 
-  LegacyRecovery(Books books) {
-    this.books = books;
+  LegacyRecovery(StateTables tables) {
+    this.tables = tables;
     followBypasses();
   }
 
   private Layout layout() {
-    return books.catalog.layout();
+    return tables.catalog.layout();
   }
 
   private void set(String key, String value) {
-    books.catalog = books.catalog.apply(new Change.Setting(key, value));
+    tables.catalog = tables.catalog.apply(new Change.Setting(key, value));
   }
 
   long bypassed() {
-    return books.catalog.outages().waived();
+    return tables.catalog.outages().waived();
   }
 
   private boolean isBypassed(Shard shard) {
-    return !shard.isDropped() && books.catalog.outages().covers(shard.store());
+    return !shard.isDropped() && tables.catalog.outages().covers(shard.store());
   }
 
   /** It takes a version. */
@@ -104,13 +104,13 @@ final class LegacyRecovery implements KeeperRules {
         layout().liveStores().stream()
             .map(Store::id)
             .filter(
-                store -> firstShard(store).equals(books.catalog.settings().get(BYPASSED + store)))
+                store -> firstShard(store).equals(tables.catalog.settings().get(BYPASSED + store)))
             .toList();
-    books.catalog = books.catalog.with(new Outages(Store.maskOf(bypassed), 0));
+    tables.catalog = tables.catalog.with(new Outages(Store.maskOf(bypassed), 0));
   }
 
   private List<Hold> holds() {
-    return books.catalog.settings().entrySet().stream()
+    return tables.catalog.settings().entrySet().stream()
         .filter(setting -> setting.getKey().startsWith(HELD))
         .map(setting -> Hold.decode(new Decoder(Base64.getDecoder().decode(setting.getValue()))))
         .toList();
@@ -127,7 +127,7 @@ final class LegacyRecovery implements KeeperRules {
   @Override
   public Outcome.@Nullable Refused objectTo(Layout next) {
     return holds().stream()
-            .filter(hold -> isInForce(hold) && books.shards.has(hold.shard))
+            .filter(hold -> isInForce(hold) && tables.shards.has(hold.shard))
             .anyMatch(hold -> losesVoters(layout().shard(hold.shard), next.shard(hold.shard)))
         ? Outcome.Refused.invalid("a write is held")
         : null;
@@ -149,7 +149,7 @@ final class LegacyRecovery implements KeeperRules {
   }
 
   void leaveGap(int shard, long through) {
-    long last = books.shards.get(shard).lastCommit();
+    long last = tables.shards.get(shard).lastCommit();
     List<LegacyGap> own = gapsOf(shard);
     own.removeIf(gap -> gap.through() >= last);
     own.add(new LegacyGap(last, through, false));
@@ -159,11 +159,11 @@ final class LegacyRecovery implements KeeperRules {
   }
 
   void beginEra(long name) {
-    LegacyEras eras = LegacyEras.of(books.catalog);
-    long version = books.catalog.version();
+    LegacyEras eras = LegacyEras.of(tables.catalog);
+    long version = tables.catalog.version();
     if (!eras.lists(name)) {
-      books.catalog =
-          books
+      tables.catalog =
+          tables
               .catalog
               .apply(eras.then(name, version))
               .skippedTo(version + (eras.eras().isEmpty() ? 0 : 1), Map.of());
@@ -171,17 +171,17 @@ final class LegacyRecovery implements KeeperRules {
   }
 
   void skip(long era) {
-    LegacyEras eras = LegacyEras.of(books.catalog);
-    if (eras.hasJustBegun(era, books.catalog.version())) {
-      long version = books.catalog.version() + SKIP;
-      books.catalog = books.catalog.apply(eras.then(era, version - 1));
+    LegacyEras eras = LegacyEras.of(tables.catalog);
+    if (eras.hasJustBegun(era, tables.catalog.version())) {
+      long version = tables.catalog.version() + SKIP;
+      tables.catalog = tables.catalog.apply(eras.then(era, version - 1));
       leaveGaps(version, Map.of());
     }
   }
 
   void resume(long era, List<String> bypassedStores) {
-    LegacyEras eras = LegacyEras.of(books.catalog);
-    long version = books.catalog.version();
+    LegacyEras eras = LegacyEras.of(tables.catalog);
+    long version = tables.catalog.version();
     if (!eras.lists(era)) {
       endSpentHolds();
       renew(eras.then(era, version), version + SKIP, bypassedStores);
@@ -189,7 +189,7 @@ final class LegacyRecovery implements KeeperRules {
   }
 
   void renew(Change.Setting eras, long version, List<String> bypassedStores) {
-    books.catalog = books.catalog.apply(eras);
+    tables.catalog = tables.catalog.apply(eras);
     layout().liveStores().stream()
         .filter(store -> bypassedStores.contains(store.name()))
         .forEach(store -> setBypassed(store.id(), true));
@@ -197,7 +197,7 @@ final class LegacyRecovery implements KeeperRules {
     Map<Integer, Long> unknown = new HashMap<>();
     for (Shard shard : layout().shards()) {
       if (isBypassed(shard)) {
-        books.shards.get(shard.id()).keepOnly(List.of());
+        tables.shards.get(shard.id()).keepOnly(List.of());
         unknown.put(shard.id(), version);
       }
     }
@@ -212,10 +212,10 @@ final class LegacyRecovery implements KeeperRules {
   }
 
   void skipTo(long version, Map<Integer, Long> lastCommits) {
-    books.catalog = books.catalog.skippedTo(version, lastCommits);
-    books.shards.lastIncarnation = Math.max(books.shards.lastIncarnation + SKIP, version);
-    books.settled.raiseFloor(version);
-    books.recent.changeEverything(version);
+    tables.catalog = tables.catalog.skippedTo(version, lastCommits);
+    tables.shards.lastIncarnation = Math.max(tables.shards.lastIncarnation + SKIP, version);
+    tables.settled.raiseFloor(version);
+    tables.recent.changeEverything(version);
   }
 
   /** Reads what a node knew, and stops the ledger if its history lacks any of that. */
@@ -225,9 +225,9 @@ final class LegacyRecovery implements KeeperRules {
     long noted = in.number();
     Map<Integer, Long> applied = ById.decode(in, Decoder::number);
     in.list(Decoder::natural);
-    LegacyEras eras = LegacyEras.of(books.catalog);
+    LegacyEras eras = LegacyEras.of(tables.catalog);
     if (epoch > layout().epoch()
-        || noted > eras.endOf(era, books.catalog.version())
+        || noted > eras.endOf(era, tables.catalog.version())
         || (!eras.lists(era) && isUnweighed(node, noted))
         || applied.entrySet().stream()
             .anyMatch(folder -> lacks(folder.getKey(), folder.getValue(), eras))) {
@@ -239,15 +239,15 @@ final class LegacyRecovery implements KeeperRules {
   }
 
   private boolean isUnweighed(String node, long noted) {
-    String weighed = books.catalog.settings().get(WEIGHED);
+    String weighed = tables.catalog.settings().get(WEIGHED);
     return weighed != null
         && noted > Long.parseLong(weighed.substring(0, weighed.indexOf(' ')))
         && layout().shardsOn(node).stream().anyMatch(this::isBypassed);
   }
 
   private boolean lacks(int shard, long applied, LegacyEras eras) {
-    return !books.shards.has(shard)
-        || (applied > books.shards.get(shard).lastCommit()
+    return !tables.shards.has(shard)
+        || (applied > tables.shards.get(shard).lastCommit()
             && (isBypassed(layout().shard(shard)) || applied > eras.bygone()));
   }
 
@@ -256,7 +256,7 @@ final class LegacyRecovery implements KeeperRules {
     long readmitted = in.fixed() & bypassed();
     long bypassedAt =
         Store.idsIn(bypassed())
-            .mapToLong(store -> books.catalog.lastCommit(layout().shardsOf(store).getFirst().id()))
+            .mapToLong(store -> tables.catalog.lastCommit(layout().shardsOf(store).getFirst().id()))
             .findFirst()
             .orElse(0);
     layout().shards().stream()
@@ -266,7 +266,7 @@ final class LegacyRecovery implements KeeperRules {
     for (Hold hold : in.list(Hold::decodeWhole)) {
       if (hold.id.begin() < bypassedAt && isInDoubt(hold)) {
         set(hold.key(), hold.value());
-        books.settled.raiseFloor(books.catalog.version());
+        tables.settled.raiseFloor(tables.catalog.version());
       }
     }
     endSpentHolds();
@@ -274,23 +274,23 @@ final class LegacyRecovery implements KeeperRules {
 
   private boolean isInDoubt(Hold hold) {
     return isInForce(hold)
-        && books.shards.has(hold.shard)
+        && tables.shards.has(hold.shard)
         && !layout().shard(hold.shard).retired()
-        && books.shards.get(hold.shard).links().noneMatch(link -> link.id().equals(hold.id))
-        && !books.catalog.settings().containsKey(hold.key());
+        && tables.shards.get(hold.shard).links().noneMatch(link -> link.id().equals(hold.id))
+        && !tables.catalog.settings().containsKey(hold.key());
   }
 
   void readmit(int store) {
-    if (books.catalog.outages().covers(store)) {
+    if (tables.catalog.outages().covers(store)) {
       setBypassed(store, false);
-      books.catalog =
-          books.catalog.skippedTo(
-              books.catalog.version(),
+      tables.catalog =
+          tables.catalog.skippedTo(
+              tables.catalog.version(),
               layout().shards().stream()
                   .filter(shard -> shard.store() == store && !shard.isDropped())
                   .collect(
                       Collectors.toMap(
-                          Shard::id, shard -> books.shards.get(shard.id()).lastCommit())));
+                          Shard::id, shard -> tables.shards.get(shard.id()).lastCommit())));
     }
   }
 }

@@ -2,10 +2,10 @@ package dev.hindsight.ledger.state;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LastingSettings;
@@ -17,30 +17,30 @@ import java.util.stream.Stream;
 
 /** The rules for cold starts, and for the stores that a forced one leaves out of service. */
 final class Recovery {
-  private final Books books;
+  private final StateTables tables;
   private final Handovers handovers;
 
-  Recovery(Books books, Handovers handovers) {
-    this.books = books;
+  Recovery(StateTables tables, Handovers handovers) {
+    this.tables = tables;
     this.handovers = handovers;
   }
 
   /** A first era takes no version, unless it is forced: nobody follows a ledger that has none. */
   void begin(Command.Begin begin) {
-    Catalog before = books.catalog;
+    Catalog before = tables.catalog;
     Command.Fork fork = begin.fork();
-    boolean first = before.history().eras().isEmpty();
+    boolean first = before.timeline().eras().isEmpty();
     long version =
         fork != null ? fork.ancestry().firstVersion() : before.version() + (first ? 0 : 1);
-    History.Era era =
-        new History.Era(begin.era(), before.version(), version, before.layout().shards().size());
-    books.catalog =
+    Timeline.Era era =
+        new Timeline.Era(begin.era(), before.version(), version, before.layout().shards().size());
+    tables.catalog =
         before
             .with(
                 before
-                    .history()
+                    .timeline()
                     .then(
-                        fork == null ? before.history().ancestry() : fork.ancestry(),
+                        fork == null ? before.timeline().ancestry() : fork.ancestry(),
                         era,
                         before.level()))
             .atLevel(begin.level())
@@ -57,16 +57,16 @@ final class Recovery {
   private void fork(Command.Fork fork, long version, boolean first) {
     Stream<Change.Setting> lasting =
         Stream.concat(
-            LastingSettings.of(books.catalog),
-            first ? LastingSettings.formerTokens(books.catalog) : Stream.empty());
+            LastingSettings.of(tables.catalog),
+            first ? LastingSettings.formerTokens(tables.catalog) : Stream.empty());
     List<Change.Setting> settings = Stream.concat(lasting, fork.settings().stream()).toList();
-    books.catalog =
-        books.catalog.relaid(books.catalog.layout().inEpoch(version)).withOnly(settings);
-    books.shards.all.forEach(history -> history.keepOnly(List.of()));
-    books.shards.lastIncarnation = Math.max(books.shards.lastIncarnation, version);
-    books.settled.raiseFloor(version);
-    books.recent.changeEverything(version);
-    books.keep(
+    tables.catalog =
+        tables.catalog.relaid(tables.catalog.layout().inEpoch(version)).withOnly(settings);
+    tables.shards.all.forEach(history -> history.keepOnly(List.of()));
+    tables.shards.lastIncarnation = Math.max(tables.shards.lastIncarnation, version);
+    tables.settled.raiseFloor(version);
+    tables.recent.changeEverything(version);
+    tables.keep(
         draft -> {
           draft.young = false;
           // Those that still run register again.
@@ -82,68 +82,68 @@ final class Recovery {
   }
 
   void register(String gateway) {
-    if (books.catalog.level() >= Release.SECOND_LEVEL) {
-      books.keep(draft -> draft.gateways.add(gateway));
+    if (tables.catalog.level() >= Release.SECOND_LEVEL) {
+      tables.keep(draft -> draft.gateways.add(gateway));
     }
   }
 
   void rejoin(int store) {
-    if (books.keeping.waived().containsKey(store)) {
-      books.takeVersion();
-      books.keep(draft -> draft.waived.remove(store));
+    if (tables.membership.waived().containsKey(store)) {
+      tables.takeVersion();
+      tables.keep(draft -> draft.waived.remove(store));
     }
   }
 
   void fence(Command.Fence fence) {
     int store = fence.store();
-    Keeping.Fencing now = books.keeping.fenced().get(store);
-    Keeping.Fencing next =
-        fence.minority() && (now == null || now == Keeping.Fencing.BY_MINORITY)
-            ? Keeping.Fencing.BY_MINORITY
-            : Keeping.Fencing.BY_MAJORITY;
+    KeeperMembership.Fencing now = tables.membership.fenced().get(store);
+    KeeperMembership.Fencing next =
+        fence.minority() && (now == null || now == KeeperMembership.Fencing.BY_MINORITY)
+            ? KeeperMembership.Fencing.BY_MINORITY
+            : KeeperMembership.Fencing.BY_MAJORITY;
     if (next != now
-        && !Roster.keepersOf(books.catalog.layout(), store).isEmpty()
-        && !books.keeping.isSalvaged(store, fence.lost())) {
-      books.takeVersion();
-      books.keep(draft -> draft.fenced.put(store, next));
+        && !Roster.keepersOf(tables.catalog.layout(), store).isEmpty()
+        && !tables.membership.isSalvaged(store, fence.lost())) {
+      tables.takeVersion();
+      tables.keep(draft -> draft.fenced.put(store, next));
     }
   }
 
   Outcome salvage(Command.Salvage salvage) {
     int store = salvage.store();
-    if (books.keeping.waived().containsKey(store)) {
-      return books.outage(Outcome.Reason.INVALID, store);
+    if (tables.membership.waived().containsKey(store)) {
+      return tables.outage(Outcome.Reason.INVALID, store);
     }
-    if (!books.keeping.fenced().containsKey(store)) {
+    if (!tables.membership.fenced().containsKey(store)) {
       return Outcome.Refused.invalid("that store is not fenced");
     }
-    if (salvage.replace() && Standby.isFollowing(books.catalog)) {
+    if (salvage.replace() && Standby.isFollowing(tables.catalog)) {
       return Outcome.Refused.invalid(
           "this cluster is a standby; use --discard, and its follower sends those writes again");
     }
-    Layout layout = books.catalog.layout();
-    if ((books.isSalvaging(store) && !salvage.replace())
+    Layout layout = tables.catalog.layout();
+    if ((tables.isSalvaging(store) && !salvage.replace())
         || layout.shardsOf(store).stream().anyMatch(shard -> shard.epoch() > salvage.epoch())) {
       return Outcome.Refused.invalid(
           "another salvage of that store has begun meanwhile; run the command again");
     }
-    long version = books.takeVersion();
+    long version = tables.takeVersion();
     if (salvage.replace()) {
-      books.settled.replaced(
+      tables.settled.replaced(
           1L << store, layout.liveStores().stream().mapToLong(Store::mask).sum(), salvage.export());
-      books.catalog = books.catalog.relaid(books.catalog.layout().withNewShards(store));
-      books.followLayout();
+      tables.catalog = tables.catalog.relaid(tables.catalog.layout().withNewShards(store));
+      tables.followLayout();
     }
-    books.keep(
+    tables.keep(
         draft -> {
           draft.salvaged.merge(
               store,
               salvage.logs(),
               (old, more) -> Stream.concat(old.stream(), more.stream()).distinct().toList());
           draft.fenced.compute(
-              store, (_, _) -> salvage.replace() ? Keeping.Fencing.SALVAGING : null);
+              store, (_, _) -> salvage.replace() ? KeeperMembership.Fencing.SALVAGING : null);
         });
-    books.settled.committed(salvage.id(), "", version, 0);
+    tables.settled.committed(salvage.id(), "", version, 0);
     return new Outcome.Committed(version, List.of());
   }
 }

@@ -1,8 +1,8 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.History;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Command;
@@ -44,7 +44,7 @@ final class ShardHistories {
   }
 
   /** Its shard must exist, and name the node. */
-  Outcome incarnate(Command.Incarnate command, History served) {
+  Outcome incarnate(Command.Incarnate command, Timeline served) {
     ShardHistory history = get(command.shard());
     long incarnation = history.incarnate(command.node(), command.nonce(), ++lastIncarnation);
     return incarnation == 0

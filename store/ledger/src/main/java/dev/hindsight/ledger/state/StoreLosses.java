@@ -17,23 +17,23 @@ final class StoreLosses {
   /** The first level that has these rules. */
   private static final int LEVEL = 2;
 
-  private final Books books;
+  private final StateTables tables;
 
-  StoreLosses(Books books) {
-    this.books = books;
+  StoreLosses(StateTables tables) {
+    this.tables = tables;
   }
 
   boolean apply() {
-    return books.catalog.level() >= LEVEL;
+    return tables.catalog.level() >= LEVEL;
   }
 
   /** Follows the change of the layout that has just been made. */
   void afterChangeOf(Layout before) {
     if (apply()) {
       long lived = liveIn(before);
-      long live = liveIn(books.catalog.layout());
+      long live = liveIn(tables.catalog.layout());
       Store.idsIn(lived & ~live)
-          .forEach(store -> books.settled.replaced(1L << store, lived, new Coverage(0, 0)));
+          .forEach(store -> tables.settled.replaced(1L << store, lived, new Coverage(0, 0)));
       Store.idsIn(live & ~lived).forEach(this::added);
     }
   }
@@ -44,9 +44,9 @@ final class StoreLosses {
 
   /** A reader of the changes who began while a store was dropped has not heard of its names. */
   private void added(int store) {
-    long version = books.catalog.version();
-    if (books.times.covers(version - 1)) {
-      books.homeChanges.addReturn(version, store, books.catalog.homes());
+    long version = tables.catalog.version();
+    if (tables.times.covers(version - 1)) {
+      tables.homeChanges.addReturn(version, store, tables.catalog.homes());
     }
   }
 
@@ -54,14 +54,14 @@ final class StoreLosses {
   void after(CommitRecord record) {
     for (StoreOperation operation : record.operations()) {
       if (operation instanceof StoreOperation.Rewind(int store, long version, boolean endsKeys)) {
-        books.homeChanges.addRewind(books.catalog.version(), store, Kind.REVERTED, version);
+        tables.homeChanges.addRewind(tables.catalog.version(), store, Kind.REVERTED, version);
         if (endsKeys
-            && books.settled.rewound(1L << store, liveIn(books.catalog.layout()), version)) {
-          books.homeChanges.addRewind(books.catalog.version(), store, Kind.REWOUND, version);
+            && tables.settled.rewound(1L << store, liveIn(tables.catalog.layout()), version)) {
+          tables.homeChanges.addRewind(tables.catalog.version(), store, Kind.REWOUND, version);
         }
       } else if (operation instanceof StoreOperation.Repair repair) {
-        books.homeChanges.addRepair(
-            books.catalog.version(),
+        tables.homeChanges.addRepair(
+            tables.catalog.version(),
             repair.store(),
             switch (repair.kind()) {
               case REPLAY -> Kind.REPLAYED;
@@ -71,7 +71,7 @@ final class StoreLosses {
             },
             new VersionSpan(repair.after(), repair.through()));
       } else if (operation instanceof Standby.Step step && apply() && step.endsKeys()) {
-        books.settled.forgetKeys();
+        tables.settled.forgetKeys();
       }
     }
   }

@@ -35,31 +35,32 @@ final class WriteRules {
   static final int MAX_SETTING_CHARACTERS = 16_384;
   private static final int MAX_UNAPPLIED_COMMITS = 200_000;
 
-  private final Books books;
+  private final StateTables tables;
 
   private final KeeperRules handovers;
   private final StoreLosses losses;
 
-  WriteRules(Books books, KeeperRules handovers) {
+  WriteRules(StateTables tables, KeeperRules handovers) {
     this.handovers = handovers;
-    this.books = books;
-    losses = new StoreLosses(books);
+    this.tables = tables;
+    losses = new StoreLosses(tables);
   }
 
   Outcome once(WriteId id, Supplier<Outcome> firstTime) {
-    Outcome earlier = books.settled.outcome(id);
+    Outcome earlier = tables.settled.outcome(id);
     if (earlier != null) {
       return earlier;
     }
-    return id.begin() > books.catalog.version()
+    return id.begin() > tables.catalog.version()
         ? new Refused(Reason.EXPIRED, "the ledger has lost the version that the write began at")
         : firstTime.get();
   }
 
   @Nullable Outcome recall(String key) {
-    Outcome earlier = books.settled.outcome(key);
+    Outcome earlier = tables.settled.outcome(key);
     return earlier instanceof Outcome.Duplicate(long version, _)
-        ? new Outcome.Duplicate(version, books.shards.unconfirmed(books.catalog.layout(), version))
+        ? new Outcome.Duplicate(
+            version, tables.shards.unconfirmed(tables.catalog.layout(), version))
         : earlier;
   }
 
@@ -68,9 +69,9 @@ final class WriteRules {
     String key = commit.idempotencyKey();
     return outcome instanceof Refused(Reason reason, _)
             && reason != Reason.EXPIRED
-            && books.catalog.level() >= Release.SECOND_LEVEL
+            && tables.catalog.level() >= Release.SECOND_LEVEL
             && recall(key) instanceof Refused used
-            && books.settled.wasUsedBy(key, commit.record().id().begin())
+            && tables.settled.wasUsedBy(key, commit.record().id().begin())
         ? new Refused(Reason.KEY_USED, used.message())
         : outcome;
   }
@@ -83,63 +84,66 @@ final class WriteRules {
     }
     Standby.Step step = record.step();
     String objection =
-        step == null && record.shards().length == 0 ? null : Standby.objection(books.catalog, step);
+        step == null && record.shards().length == 0
+            ? null
+            : Standby.objection(tables.catalog, step);
     if (objection != null) {
       return Refused.invalid(objection);
     }
-    if (commit.homeless().stream().anyMatch(graph -> books.catalog.home(graph) >= 0)
-        || books.homeChanges.mayHavePlaced(newDigests(commit), record.id().begin())
-        || books.homeChanges.mayContest(newClaims(record), commit.claimed(), record.id().begin())) {
+    if (commit.homeless().stream().anyMatch(graph -> tables.catalog.home(graph) >= 0)
+        || tables.homeChanges.mayHavePlaced(newDigests(commit), record.id().begin())
+        || tables.homeChanges.mayContest(
+            newClaims(record), commit.claimed(), record.id().begin())) {
       return new Refused(Reason.GRAPH_HOME, "a graph that the write names has just been made");
     }
-    if (books.catalog.hasWithdrawn(record)) {
+    if (tables.catalog.hasWithdrawn(record)) {
       return new Refused(Reason.GRAPH_HOME, "a store of the write has just been emptied");
     }
-    if (!isWellFormed(record, books.catalog.layout())
-        || commit.epoch() > books.catalog.layout().epoch()) {
+    if (!isWellFormed(record, tables.catalog.layout())
+        || commit.epoch() > tables.catalog.layout().epoch()) {
       return Refused.invalid("the commit names a shard, store or epoch that does not exist");
     }
     List<List<Long>> holders = new ArrayList<>();
     for (int id : record.shards()) {
-      Shard shard = books.catalog.layout().shard(id);
+      Shard shard = tables.catalog.layout().shard(id);
       if (shard.retired() || shard.epoch() > commit.epoch()) {
         return new Refused(Reason.STALE_EPOCH, describe(shard) + " has moved");
       }
-      if (books.catalog.outages().covers(shard.store())
-          && !(books.isSalvaging(shard.store()) && record.empties(shard.store()))) {
-        return books.outage(Reason.NOT_SETTLED, shard.store());
+      if (tables.catalog.outages().covers(shard.store())
+          && !(tables.isSalvaging(shard.store()) && record.empties(shard.store()))) {
+        return tables.outage(Reason.NOT_SETTLED, shard.store());
       }
       holders.add(currentHolders(shard, commit.holders()));
       if (!commit.isUnstaged() && holders.getLast().size() < shard.majority()) {
         return new Refused(
             Reason.STALE_HOLDERS, "no majority of " + describe(shard) + " holds the write");
       }
-      if (books.shards.get(id).size() >= MAX_UNAPPLIED_COMMITS
-          || (commit.isUnstaged() && !books.shards.unstaged.hasRoom(id))) {
+      if (tables.shards.get(id).size() >= MAX_UNAPPLIED_COMMITS
+          || (commit.isUnstaged() && !tables.shards.unstaged.hasRoom(id))) {
         return abort(
             record.id(),
             new Refused(Reason.NOT_SETTLED, describe(shard) + " is far behind in applying writes"));
       }
     }
     ReadSet reads = commit.reads();
-    if (reads != null && books.recent.changed(reads)) {
+    if (reads != null && tables.recent.changed(reads)) {
       return new Refused(Reason.READ_CHANGED, "what the update read has changed");
     }
     Catalog next;
     try {
-      next = books.catalog.apply(record);
+      next = tables.catalog.apply(record);
     } catch (HindsightException conflict) {
       return new Refused(Reason.GRAPH_HOME, conflict.getMessage());
     }
     if (next.homes().listed().size()
-        > Math.max(GraphHomes.MAX_LISTED, books.catalog.homes().listed().size())) {
+        > Math.max(GraphHomes.MAX_LISTED, tables.catalog.homes().listed().size())) {
       return abort(
           record.id(),
           Refused.invalid(
               "a cluster has at most %,d graphs whose names share no prefix"
                   .formatted(GraphHomes.MAX_LISTED)));
     }
-    if (next.contentBytes() > Math.max(mostContentBytes, books.catalog.contentBytes())) {
+    if (next.contentBytes() > Math.max(mostContentBytes, tables.catalog.contentBytes())) {
       return abort(
           record.id(),
           Refused.invalid(
@@ -147,51 +151,51 @@ final class WriteRules {
                   + (mostContentBytes >> 20)
                   + " MiB"));
     }
-    long out = books.catalog.outages().stores();
-    long stores = commit.stores(books.catalog.layout());
-    boolean salvages = out != 0 && stores != 0 && Store.idsIn(stores).allMatch(books::isSalvaging);
+    long out = tables.catalog.outages().stores();
+    long stores = commit.stores(tables.catalog.layout());
+    boolean salvages = out != 0 && stores != 0 && Store.idsIn(stores).allMatch(tables::isSalvaging);
     if (out != 0
         && !salvages
-        && (next.homes() != books.catalog.homes() || !commit.homeless().isEmpty())) {
+        && (next.homes() != tables.catalog.homes() || !commit.homeless().isEmpty())) {
       return new Refused(Reason.NOT_SETTLED, Outages.HOMES_UNKNOWN);
     }
     // An earlier release's commits are not in the change stream.
-    if (books.times.covers(books.catalog.version())) {
-      books.homeChanges.add(
+    if (tables.times.covers(tables.catalog.version())) {
+      tables.homeChanges.add(
           next.version(),
-          books.catalog.graphsOf(record),
-          books.catalog.homes(),
+          tables.catalog.graphsOf(record),
+          tables.catalog.homes(),
           next.homes(),
           next.level());
     }
     advanceTo(next);
-    long version = books.catalog.version();
+    long version = tables.catalog.version();
     List<Long> previous = new ArrayList<>();
     for (int i = 0; i < record.shards().length; i++) {
       previous.add(
-          books.shards.get(record.shards()[i]).append(version, record.id(), holders.get(i)));
+          tables.shards.get(record.shards()[i]).append(version, record.id(), holders.get(i)));
       if (commit.isUnstaged()) {
-        books.shards.unstaged.add(
-            books.catalog.layout().shard(record.shards()[i]), version, record);
+        tables.shards.unstaged.add(
+            tables.catalog.layout().shard(record.shards()[i]), version, record);
       }
     }
-    books.recent.add(version, record);
-    books.unplaced.add(version, commit.unplaced());
+    tables.recent.add(version, record);
+    tables.unplaced.add(version, commit.unplaced());
     losses.after(record);
     long written = next.layout().storesOf(record.shards());
-    books.settled.committed(record.id(), commit.idempotencyKey(), version, written);
+    tables.settled.committed(record.id(), commit.idempotencyKey(), version, written);
     if (salvages) {
-      books.keep(draft -> Store.idsIn(written).forEach(draft.fenced::remove));
+      tables.keep(draft -> Store.idsIn(written).forEach(draft.fenced::remove));
     }
     return new Outcome.Committed(version, previous);
   }
 
   /** Those that a load makes along with graphs that it does not list. */
   private List<GraphHomes.Claim> newClaims(CommitRecord record) {
-    if (!record.isVague() || books.catalog.level() < Release.SECOND_LEVEL) {
+    if (!record.isVague() || tables.catalog.level() < Release.SECOND_LEVEL) {
       return List.of();
     }
-    Set<GraphHomes.Claim> held = Set.copyOf(books.catalog.homes().claims());
+    Set<GraphHomes.Claim> held = Set.copyOf(tables.catalog.homes().claims());
     return record.operations().stream()
         .filter(GraphHomes.Claim.class::isInstance)
         .map(GraphHomes.Claim.class::cast)
@@ -202,8 +206,8 @@ final class WriteRules {
   private Set<Term> newDigests(Command.Commit commit) {
     return Stream.concat(
             commit.homeless().stream(),
-            books.catalog.graphsOf(commit.record()).stream().map(CommitRecord.GraphHome::graph))
-        .filter(graph -> Digests.isFull(graph) && books.catalog.home(graph) == GraphHomes.NONE)
+            tables.catalog.graphsOf(commit.record()).stream().map(CommitRecord.GraphHome::graph))
+        .filter(graph -> Digests.isFull(graph) && tables.catalog.home(graph) == GraphHomes.NONE)
         .collect(Collectors.toSet());
   }
 
@@ -222,7 +226,7 @@ final class WriteRules {
     for (Command.Holder holder : claimed) {
       if (holder.shard() == shard.id()
           && shard.voters().contains(holder.node())
-          && books.shards.get(shard.id()).isCurrent(holder)
+          && tables.shards.get(shard.id()).isCurrent(holder)
           && !incarnations.contains(holder.incarnation())) {
         incarnations.add(holder.incarnation());
       }
@@ -246,7 +250,7 @@ final class WriteRules {
 
   /** For refusals that might not hold for a late copy of the command. */
   Outcome abort(WriteId id, Refused refusal) {
-    books.settled.aborted(id, books.catalog.version());
+    tables.settled.aborted(id, tables.catalog.version());
     return refusal;
   }
 
@@ -261,13 +265,13 @@ final class WriteRules {
       return Refused.invalid("a setting has at most " + MAX_SETTING_CHARACTERS + " characters");
     }
     if (change instanceof LayoutChange.DropStore
-        && books.catalog.level() < Standby.LEVEL
-        && Standby.isFollowing(books.catalog)) {
+        && tables.catalog.level() < Standby.LEVEL
+        && Standby.isFollowing(tables.catalog)) {
       return abort(id, Refused.invalid(Standby.REFUSAL));
     }
     Catalog next;
     try {
-      next = books.catalog.apply(change);
+      next = tables.catalog.apply(change);
     } catch (HindsightException impossible) {
       return abort(id, Refused.invalid(impossible.getMessage()));
     }
@@ -275,19 +279,19 @@ final class WriteRules {
     if (next.settings().size() > MAX_SETTINGS) {
       return abort(id, Refused.invalid("a cluster has at most " + MAX_SETTINGS + " settings"));
     }
-    for (Shard old : books.catalog.layout().shards()) {
+    for (Shard old : tables.catalog.layout().shards()) {
       Shard moved = next.layout().shard(old.id());
-      if (moved.epoch() != old.epoch() && books.catalog.outages().covers(old.store())) {
-        return abort(id, books.outage(Reason.INVALID, old.store()));
+      if (moved.epoch() != old.epoch() && tables.catalog.outages().covers(old.store())) {
+        return abort(id, tables.outage(Reason.INVALID, old.store()));
       }
       if (moved.epoch() != old.epoch()
-          && !books
+          && !tables
               .shards
               .get(old.id())
               .isSafeWith(
                   old,
                   moved.voters(),
-                  version -> books.shards.unstaged.awaitsVoters(old, version))) {
+                  version -> tables.shards.unstaged.awaitsVoters(old, version))) {
         return abort(
             id,
             new Refused(
@@ -300,45 +304,45 @@ final class WriteRules {
       return abort(id, wait);
     }
     if (change instanceof LayoutChange.DropStore) {
-      books.recent.changeEverything(next.version());
+      tables.recent.changeEverything(next.version());
     }
     if (change instanceof Change.RaiseLevel) {
-      books.recent.restartByStore(next.version());
+      tables.recent.restartByStore(next.version());
     }
-    Layout before = books.catalog.layout();
+    Layout before = tables.catalog.layout();
     advanceTo(next);
     if (change instanceof LayoutChange) {
-      books.followLayout();
+      tables.followLayout();
       handovers.begin(before);
       losses.afterChangeOf(before);
     }
-    books.settled.committed(id, "", books.catalog.version(), 0);
-    return new Outcome.Committed(books.catalog.version(), List.of());
+    tables.settled.committed(id, "", tables.catalog.version(), 0);
+    return new Outcome.Committed(tables.catalog.version(), List.of());
   }
 
   private void advanceTo(Catalog next) {
-    GraphHomes before = books.catalog.homes();
-    if (books.catalog.level() >= Release.THIRD_LEVEL
+    GraphHomes before = tables.catalog.homes();
+    if (tables.catalog.level() >= Release.THIRD_LEVEL
         ? next.homes().hasChangedFrom(before)
         : next.homes().hasGrownFrom(before)) {
-      books.recent.addGraph(next.version());
+      tables.recent.addGraph(next.version());
     }
-    books.catalog = next;
+    tables.catalog = next;
   }
 
   Outcome remember(byte[] keys) {
-    long version = books.takeVersion();
-    byte[] rest = losses.apply() ? books.settled.reinstate(keys, version) : keys;
+    long version = tables.takeVersion();
+    byte[] rest = losses.apply() ? tables.settled.reinstate(keys, version) : keys;
     // Earlier releases logged keys without the mark, and those still count as the cluster's own.
-    books.settled.remember(rest, given -> given < 0 ? ~version : version);
+    tables.settled.remember(rest, given -> given < 0 ? ~version : version);
 
     return new Outcome.Committed(version, List.of());
   }
 
   private String describe(Shard shard) {
     return "shard "
-        + books.catalog.layout().nameOf(shard)
+        + tables.catalog.layout().nameOf(shard)
         + " of store "
-        + books.catalog.layout().store(shard.store()).name();
+        + tables.catalog.layout().store(shard.store()).name();
   }
 }

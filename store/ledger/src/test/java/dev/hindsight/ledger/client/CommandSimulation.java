@@ -172,7 +172,7 @@ final class CommandSimulation {
       CompletableFuture<byte[]> result = new CompletableFuture<>();
       messagesTo.merge(node, 1, Integer::sum);
       callersOf.computeIfAbsent(node, _ -> new HashSet<>()).add(name);
-      after(
+      afterMicros(
           timeoutMillis * 1_000,
           () ->
               result.completeExceptionally(
@@ -211,7 +211,7 @@ final class CommandSimulation {
     }
 
     @Override
-    public void after(long micros, Runnable task) {
+    public void afterMicros(long micros, Runnable task) {
       later(name, micros, task);
     }
   }

@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
-import dev.hindsight.catalog.History;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -64,7 +64,7 @@ class FeedFollowerTest {
   private final AtomicLong blockEnd = new AtomicLong();
   private volatile Catalog catalog =
       Catalog.of(Writes.LAYOUT)
-          .with(History.NONE.then(Ancestry.FIRST, new History.Era(1, 0, 0, 2), 1));
+          .with(Timeline.NONE.then(Ancestry.FIRST, new Timeline.Era(1, 0, 0, 2), 1));
   private LedgerClient reader;
 
   @BeforeEach

@@ -5,20 +5,20 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.History;
+import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Writes;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.Feed;
-import dev.hindsight.ledger.protocol.Introduction;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
-import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Scheduler;
+import dev.hindsight.ledger.protocol.TimelineHeader;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -58,13 +58,14 @@ class ReadRoundTest {
           Offset offset = Offset.decode(in);
           boolean wantsTail = in.bool();
           Feed feed = feeds.get(node);
-          feed.learn(News.decode(in));
+          feed.learn(CommitBatch.decode(in));
           if (pausesAfterAnswering.remove(node)) {
             paused.add(node);
           }
-          News news = wantsTail ? feed.after(offset.version()) : new News(feed.known(), List.of());
+          CommitBatch batch =
+              wantsTail ? feed.after(offset.version()) : new CommitBatch(feed.known(), List.of());
           return CompletableFuture.completedFuture(
-              news.encode(new Encoder().number(0).bool(true).number(0)).toBytes());
+              batch.encode(new Encoder().number(0).bool(true).number(0)).toBytes());
         }
       };
 
@@ -132,15 +133,16 @@ class ReadRoundTest {
 
   @Test
   void aLaterEraIsFollowedOnlyIfItLeadsThroughWhatTheReaderHasSeen() {
-    History first = History.NONE.then(Ancestry.FIRST, new History.Era(1, 0, 0, 1), 1);
+    Timeline first = Timeline.NONE.then(Ancestry.FIRST, new Timeline.Era(1, 0, 0, 1), 1);
     FollowedCatalog followed = new FollowedCatalog();
     followed.jumpTo(Catalog.of(Writes.LAYOUT).with(first).skippedTo(10, Map.of()));
 
     for (long after : List.of(9L, 10L)) {
-      History next = first.then(Ancestry.FIRST, new History.Era(2, after, after + 1, 1), 1);
+      Timeline next = first.then(Ancestry.FIRST, new Timeline.Era(2, after, after + 1, 1), 1);
       Encoder reply = new Encoder();
-      Introduction.write(Catalog.of(Writes.LAYOUT).with(next).skippedTo(20, Map.of()), 1, reply);
-      assertEquals(after == 10, followed.accepts(Introduction.read(new Decoder(reply.toBytes()))));
+      TimelineHeader.write(Catalog.of(Writes.LAYOUT).with(next).skippedTo(20, Map.of()), 1, reply);
+      assertEquals(
+          after == 10, followed.accepts(TimelineHeader.read(new Decoder(reply.toBytes()))));
     }
   }
 

@@ -11,13 +11,13 @@ import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Writes;
-import dev.hindsight.ledger.protocol.Introduction;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
-import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Scheduler;
+import dev.hindsight.ledger.protocol.TimelineHeader;
 import dev.hindsight.ledger.raft.TestLedger;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.ledger.relay.RelayedCommands;
@@ -168,12 +168,13 @@ final class RelayTest {
       news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
       ledger.write(3);
 
-      News news = news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
-      assertEquals(first.version() + 3, news.known());
-      assertEquals(3, news.after(first.version()).size());
+      CommitBatch batch = news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
+      assertEquals(first.version() + 3, batch.known());
+      assertEquals(3, batch.after(first.version()).size());
 
       ledger.write(2);
-      News further = news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
+      CommitBatch further =
+          news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
       assertEquals(first.version() + 3, further.blocks().getFirst().base());
       assertEquals(first.version() + 5, further.blocks().getLast().end());
       assertEquals(
@@ -216,12 +217,12 @@ final class RelayTest {
         new FeedFollower(network, home, followed, 1, new FeedFollower.Observer() {}));
   }
 
-  private static News news(Relays relays, Encoder request, boolean paced) {
+  private static CommitBatch news(Relays relays, Encoder request, boolean paced) {
     Decoder reply = new Decoder(Fiber.await(relays.call("r0", request.toBytes(), 60_000)));
     if (paced) {
       reply.number();
     }
-    Introduction.read(reply);
-    return News.decode(reply);
+    TimelineHeader.read(reply);
+    return CommitBatch.decode(reply);
   }
 }

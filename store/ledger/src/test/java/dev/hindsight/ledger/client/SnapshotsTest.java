@@ -10,9 +10,9 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Writes;
+import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
-import dev.hindsight.ledger.protocol.News;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -59,8 +59,8 @@ class SnapshotsTest {
   }
 
   private static void answer(CompletableFuture<byte[]> request, int version) {
-    News news = Writes.settings(version);
-    request.complete(news.encode(new Encoder().number(0).bool(true).number(0)).toBytes());
+    CommitBatch batch = Writes.settings(version);
+    request.complete(batch.encode(new Encoder().number(0).bool(true).number(0)).toBytes());
   }
 
   @BeforeEach

@@ -57,13 +57,15 @@ class ImageRenewalTest {
               random,
               8_000);
       for (index = 1; index < 55; index++) {
-        Keep.Step step =
+        AppendRequest.Step step =
             index == 1
-                ? new Keep.Refill(List.of())
-                : new Keep.Append(new Position(1, index - 1, 1), entries(1, index, index, 1));
-        Keep keep =
-            new Keep("leader", 1, Ancestry.FIRST, index, List.of(), List.of(), 0, 0, step, 0);
-        keeper.handle(keep.encode().toBytes()).join();
+                ? new AppendRequest.Refill(List.of())
+                : new AppendRequest.Append(
+                    new Position(1, index - 1, 1), entries(1, index, index, 1));
+        AppendRequest append =
+            new AppendRequest(
+                "leader", 1, Ancestry.FIRST, index, List.of(), List.of(), 0, 0, step, 0);
+        keeper.handle(append.encode().toBytes()).join();
       }
       keeper.close().join();
     }

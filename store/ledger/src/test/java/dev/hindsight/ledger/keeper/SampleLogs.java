@@ -2,8 +2,8 @@ package dev.hindsight.ledger.keeper;
 
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.ledger.log.Entry;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.LogRecord;
-import dev.hindsight.ledger.log.Outline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.log.Proposal;
 import java.io.IOException;
@@ -35,7 +35,7 @@ final class SampleLogs {
   }
 
   static List<byte[]> image(Ancestry ancestry, List<List<Entry>> eras) {
-    Outline outline = Outline.EMPTY.renamed(ancestry);
+    LogOutline outline = LogOutline.EMPTY.renamed(ancestry);
     for (Entry entry : eras.stream().flatMap(List::stream).toList()) {
       outline = outline.then(entry);
     }

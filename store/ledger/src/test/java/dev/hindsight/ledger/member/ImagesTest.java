@@ -7,9 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
-import dev.hindsight.ledger.protocol.Setup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -22,7 +22,7 @@ class ImagesTest implements Scheduler {
   private final List<Runnable> due = new ArrayList<>();
   private final Images images =
       new Images(
-          new Setup(
+          new MemberContext(
               null,
               List.of(),
               List.of(),
@@ -42,7 +42,7 @@ class ImagesTest implements Scheduler {
   }
 
   @Override
-  public void after(long micros, Runnable task) {
+  public void afterMicros(long micros, Runnable task) {
     due.add(task);
   }
 

@@ -48,8 +48,8 @@ class FeedTest {
   void blocksThatMembersCutDifferentlyGiveEachChangeOnce() {
     Feed feed = Feed.forReplay();
     execute(feed, 0, 5);
-    feed.learn(new News(9, List.of(Block.of(2, changes(2, 7)), Block.of(7, changes(7, 9)))));
-    feed.learn(new News(20, List.of(Block.of(10, changes(10, 20)))));
+    feed.learn(new CommitBatch(9, List.of(Block.of(2, changes(2, 7)), Block.of(7, changes(7, 9)))));
+    feed.learn(new CommitBatch(20, List.of(Block.of(10, changes(10, 20)))));
 
     assertEquals(20, feed.known());
     for (long version = 0; version <= 9; version++) {

@@ -66,7 +66,7 @@ class LedgerChurnTest {
       Map<String, String> last = new HashMap<>();
       new TreeMap<>(acknowledged).values().forEach(value -> last.put(value.split(" ")[0], value));
       assertEquals(last, end.settings());
-      assertEquals(acknowledged.size() + end.history().eras().size() - 1, end.version());
+      assertEquals(acknowledged.size() + end.timeline().eras().size() - 1, end.version());
     }
   }
 

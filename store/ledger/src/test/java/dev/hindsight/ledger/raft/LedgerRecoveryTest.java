@@ -10,8 +10,8 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.SealedFile;
-import dev.hindsight.ledger.keeper.Survey;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.keeper.StatusRequest;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.wire.Fiber;
@@ -130,7 +130,7 @@ final class LedgerRecoveryTest {
           ledger
               .networks
               .start("asker")
-              .call("l0", Service.LEDGER, Survey.LOOK.encode().toBytes(), 60_000);
+              .call("l0", Service.LEDGER, StatusRequest.LOOK.encode().toBytes(), 60_000);
 
       assertEquals(
           ErrorCode.TOO_NEW,
@@ -147,7 +147,7 @@ final class LedgerRecoveryTest {
 
       try (MemberFolder folder = new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK)) {
         assertEquals(9, folder.read().orElseThrow().state().catalog().settings().size());
-        Machine machine = TestLedger.newMachine();
+        LogStateMachine machine = TestLedger.newMachine();
         openAlone(ledger, "mended", folder, era, machine).stop();
         assertEquals(9, machine.catalog().settings().size());
       }
@@ -169,7 +169,7 @@ final class LedgerRecoveryTest {
   }
 
   private static EraGroup openAlone(
-      TestLedger ledger, String name, MemberFolder folder, long era, Machine machine)
+      TestLedger ledger, String name, MemberFolder folder, long era, LogStateMachine machine)
       throws IOException {
     return new EraGroup(
         new Peers(

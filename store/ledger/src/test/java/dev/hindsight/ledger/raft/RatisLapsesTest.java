@@ -122,7 +122,7 @@ final class RatisLapsesTest {
         standIn(
             RaftServer.Division.class, Map.of("getInfo", () -> info, "getRaftLog", () -> purged));
 
-    try (RaftVigil vigil = new RaftVigil(raft, machine, 1)) {
+    try (RaftWatchdog vigil = new RaftWatchdog(raft, machine, 1)) {
       IOException stoppage =
           assertThrows(
               IOException.class,

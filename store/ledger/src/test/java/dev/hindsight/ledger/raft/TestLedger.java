@@ -12,14 +12,14 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
-import dev.hindsight.ledger.leader.Machine;
+import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.protocol.LedgerRequest;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.MemberGuard;
 import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
-import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.LocalNetworks;
@@ -108,8 +108,8 @@ public final class TestLedger implements AutoCloseable {
 
   void start(String name) {
     Network network = filtered(networks.start(name));
-    Setup setup =
-        new Setup(
+    MemberContext context =
+        new MemberContext(
             network,
             names,
             Writes.REPLICAS,
@@ -124,7 +124,7 @@ public final class TestLedger implements AutoCloseable {
         name,
         new LedgerServer(
             folder(name),
-            setup,
+            context,
             snapshots,
             _ -> {
               roomChecks.incrementAndGet();
@@ -133,8 +133,9 @@ public final class TestLedger implements AutoCloseable {
             }));
   }
 
-  static Machine newMachine() {
-    return new Machine(Machine.RECENT_BYTES, new MemberGuard(1, MemberIdentity.first("l0")));
+  static LogStateMachine newMachine() {
+    return new LogStateMachine(
+        LogStateMachine.RECENT_BYTES, new MemberGuard(1, MemberIdentity.first("l0")));
   }
 
   private static LedgerRequest kindOf(byte[] request) {
@@ -250,7 +251,7 @@ public final class TestLedger implements AutoCloseable {
    */
   public long versionsWritten() {
     Catalog catalog = read();
-    return catalog.version() - (catalog.history().eras().size() - 1);
+    return catalog.version() - (catalog.timeline().eras().size() - 1);
   }
 
   /** How many settings a new client finds. */

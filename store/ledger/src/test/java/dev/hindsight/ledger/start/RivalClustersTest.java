@@ -6,10 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.ledger.keeper.Notes;
-import dev.hindsight.ledger.keeper.Report;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
+import dev.hindsight.ledger.keeper.StatusReport;
 import dev.hindsight.ledger.log.Lineage;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.protocol.StartOrder;
 import java.util.List;
@@ -21,16 +21,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each digit is a folder: the first era of its log, or 0 if it is empty. */
 class RivalClustersTest {
-  private static Outline log(Ancestry ancestry, long firstEra, long settled) {
-    return new Outline(
+  private static LogOutline log(Ancestry ancestry, long firstEra, long settled) {
+    return new LogOutline(
         ancestry,
         Lineage.EMPTY.then(new Position(firstEra, 1, 0)).then(new Position(firstEra, 9, 1)),
         settled,
-        Outline.EMPTY.namings());
+        LogOutline.EMPTY.namings());
   }
 
-  private static Map<String, Report> reports(String prefix, String folders) {
-    Map<String, Report> reports = new TreeMap<>();
+  private static Map<String, StatusReport> reports(String prefix, String folders) {
+    Map<String, StatusReport> reports = new TreeMap<>();
     folders
         .chars()
         .map(Character::getNumericValue)
@@ -38,8 +38,10 @@ class RivalClustersTest {
             era ->
                 reports.put(
                     prefix + reports.size(),
-                    new Report(
-                        Notes.NONE, era == 0 ? null : log(Ancestry.FIRST, era, 8), Map.of())));
+                    new StatusReport(
+                        KeeperMetadata.NONE,
+                        era == 0 ? null : log(Ancestry.FIRST, era, 8),
+                        Map.of())));
     return reports;
   }
 

@@ -6,15 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.ledger.keeper.Notes;
-import dev.hindsight.ledger.keeper.Report;
-import dev.hindsight.ledger.keeper.Survey;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
+import dev.hindsight.ledger.keeper.StatusReport;
+import dev.hindsight.ledger.keeper.StatusRequest;
 import dev.hindsight.ledger.log.LegacyOutlines;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LogPage;
+import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
-import dev.hindsight.ledger.protocol.Setup;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LedgerState;
@@ -40,8 +40,8 @@ class UpgradedStartTest {
       Decoder in = new Decoder(request);
       return CompletableFuture.completedFuture(
           LedgerRequest.of(in) == LedgerRequest.SURVEY
-              ? new Report(
-                      Notes.NONE.promising(Survey.decode(in).era()),
+              ? new StatusReport(
+                      KeeperMetadata.NONE.promising(StatusRequest.decode(in).era()),
                       log == null ? null : log.outline(),
                       Map.of())
                   .toBytes()
@@ -58,8 +58,8 @@ class UpgradedStartTest {
       NettyNetwork network = networks.start("member");
       network.serve(Service.LEDGER, ownerOf(log));
       List<String> members = List.of("member");
-      Setup setup =
-          new Setup(
+      MemberContext context =
+          new MemberContext(
               network,
               members,
               List.of("drained", "heir"),
@@ -71,7 +71,7 @@ class UpgradedStartTest {
               new Random(0),
               Safeguards.NONE);
 
-      ColdStart.Seed seed = new ColdStart(setup).run(members, 1, StartOrder.UNFORCED).join();
+      ColdStart.Seed seed = new ColdStart(context).run(members, 1, StartOrder.UNFORCED).join();
 
       assertFalse(seed.forced());
       assertEquals(log.outline().last().index() + 1, seed.index());

@@ -120,7 +120,7 @@ class DatedKeysTest {
     write(FUTURE);
     state.stamp(0, NOW);
     addOthers(SettledWrites.REMEMBERED_KEYS);
-    restoreFrom(state.notes(state.catalog().history().name(), 0, 2).keys());
+    restoreFrom(state.notes(state.catalog().timeline().name(), 0, 2).keys());
     assertOnlyNewKeysApply();
   }
 

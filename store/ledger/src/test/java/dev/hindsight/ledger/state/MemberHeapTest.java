@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Writes;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ final class MemberHeapTest {
     for (int key = 0; key < SettledWrites.MOST_KEYS + ExpiredKeys.MOST; key++) {
       ExpiredKeysTest.write(state, key);
     }
-    KeptLog log = new KeptLog(Outline.EMPTY, state);
+    KeptLog log = new KeptLog(LogOutline.EMPTY, state);
     List<List<byte[]>> lent = new ArrayList<>();
     while (lent.size() < IMAGES) {
       System.out.println("The tables are full, and there are " + lent.size() + " images.");

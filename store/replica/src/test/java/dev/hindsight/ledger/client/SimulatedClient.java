@@ -61,7 +61,7 @@ public class SimulatedClient implements LedgerClient {
     @Override
     public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
       Timer timer = new Timer();
-      host.after(
+      host.afterMicros(
           unit.toMicros(delay),
           () -> {
             if (!timer.isDone()) {

@@ -1,7 +1,7 @@
 package dev.hindsight.ledger.keeper;
 
 import dev.hindsight.core.Folders;
-import dev.hindsight.ledger.log.Outline;
+import dev.hindsight.ledger.log.LogOutline;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -15,8 +15,8 @@ public final class KeptOutlines {
   private KeptOutlines() {}
 
   /** Of its log, if it has one, and of those that it has set aside. */
-  public static List<Outline> in(Path folder) {
-    List<Outline> found = new ArrayList<>();
+  public static List<LogOutline> in(Path folder) {
+    List<LogOutline> found = new ArrayList<>();
     try {
       for (Path kind : List.of(folder.resolve("log"), folder.resolve("aside"))) {
         Folders.list(Folders.create(kind)).forEach(log -> of(log).ifPresent(found::add));
@@ -27,7 +27,7 @@ public final class KeptOutlines {
     return found;
   }
 
-  public static Optional<Outline> behind(Fence fence, Path folder) {
+  public static Optional<LogOutline> behind(Fence fence, Path folder) {
     return of(logBehind(fence, folder));
   }
 
@@ -44,7 +44,7 @@ public final class KeptOutlines {
     return folder.resolve("aside").resolve(Long.toString(fence.log()));
   }
 
-  private static Optional<Outline> of(Path path) {
+  private static Optional<LogOutline> of(Path path) {
     try (LogFolder log = new LogFolder(path)) {
       return Optional.ofNullable(log.outline());
     } catch (IOException failure) {

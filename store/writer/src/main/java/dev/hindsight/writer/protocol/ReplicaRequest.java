@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * A message of the {@code REPLICA} service: a shard's id, a tag and the fields in order. A {@code
- * history} is the {@linkplain dev.hindsight.catalog.History#name name} of the sender's. Versions
+ * history} is the {@linkplain dev.hindsight.catalog.Timeline#name name} of the sender's. Versions
  * mean nothing in another, so a replica refuses all but its own.
  */
 public sealed interface ReplicaRequest {

@@ -35,5 +35,5 @@ public interface Timers {
    * The task must not block. What is returned says that it is no longer needed, which may save a
    * wake-up; it can still run.
    */
-  Runnable after(long millis, Runnable task);
+  Runnable afterMillis(long millis, Runnable task);
 }

@@ -24,8 +24,8 @@ public final class Survey {
   private static final int UPDATE_GRAPHS = 200;
   private static final int LEAST_PARTS = 2;
 
-  private final Server server;
-  private final @Nullable Server peer;
+  private final SurveyTarget surveyTarget;
+  private final @Nullable SurveyTarget peer;
   private final Duration each;
 
   /**
@@ -34,8 +34,8 @@ public final class Survey {
    * @param peer takes turns with the server. A request that it fails or gets wrong is only noted
    * @param each a task is repeated until it has taken this long at one size, on each server
    */
-  public Survey(Server server, @Nullable Server peer, Duration each) {
-    this.server = server;
+  public Survey(SurveyTarget surveyTarget, @Nullable SurveyTarget peer, Duration each) {
+    this.surveyTarget = surveyTarget;
     this.peer = peer;
     this.each = each;
   }
@@ -45,7 +45,7 @@ public final class Survey {
     List<Items> inputs = new ArrayList<>();
     for (int size : sizes) {
       Items items = new Items("urn:survey:" + System.currentTimeMillis() + "/", size);
-      fill(server, items);
+      fill(surveyTarget, items);
       if (peer != null) {
         fill(peer, items);
       }
@@ -73,7 +73,7 @@ public final class Survey {
     }
   }
 
-  private static void fill(Server target, Items items) throws IOException {
+  private static void fill(SurveyTarget target, Items items) throws IOException {
     int parts = Math.max(LEAST_PARTS, Math.ceilDiv(items.count(), FILE_ITEMS));
     for (int part = 0; part < parts; part++) {
       target.load(items.turtle(part, parts), "ttl", part);
@@ -96,7 +96,7 @@ public final class Survey {
       return !nanos.isEmpty() && spentNanos >= each.toNanos();
     }
 
-    void run(Server target, Task task, Items items) throws IOException {
+    void run(SurveyTarget target, Task task, Items items) throws IOException {
       long start = System.nanoTime();
       nanos.add(send(target, task.requests().apply(nanos.size() + 1), items));
       spentNanos += System.nanoTime() - start;
@@ -127,7 +127,7 @@ public final class Survey {
         continue;
       }
       try {
-        own.run(server, task, items);
+        own.run(surveyTarget, task, items);
       } catch (IOException failed) {
         throw new IOException(
             task.name() + ", N = " + items.count() + ": " + failed.getMessage(), failed);
@@ -142,7 +142,7 @@ public final class Survey {
   }
 
   /** Returns the nanoseconds that the request took, without those of a later check. */
-  private static long send(Server target, Request request, Items items) throws IOException {
+  private static long send(SurveyTarget target, Request request, Items items) throws IOException {
     return switch (request) {
       case Request.Rows(String query, String format, long names) -> {
         MarkCounter answer = new MarkCounter();

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.node.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,7 +32,7 @@ class CopyBuildingTest {
 
   @Test
   void withNoPlannerAGatewayCopiesWhatItIsAskedFor() throws Exception {
-    try (var _ = Clock.hurry(10);
+    try (var _ = ScaledTime.hurry(10);
         SmallCluster cluster = new SmallCluster(folder)) {
       Client gateway = cluster.gateways(List.of("only"), null, LIMIT_BYTES).getFirst();
       gateway.send("POST", "/load", TRIPLES, numbered(100_000) + "<urn:s> <urn:q> \"1\" .").ok();

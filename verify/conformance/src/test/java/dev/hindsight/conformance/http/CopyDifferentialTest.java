@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -62,7 +62,7 @@ class CopyDifferentialTest {
   @EnumSource(DataKind.class)
   void aCopyAnswersAsTheStoresDo(DataKind kind, @TempDir Path folder) throws Exception {
     this.kind = kind;
-    try (var _ = Clock.hurry(10);
+    try (var _ = ScaledTime.hurry(10);
         SmallCluster cluster = new SmallCluster(folder)) {
       List<Client> gateways = cluster.gateways(GATEWAYS, ROOT, 256 << 20);
       root = gateways.getFirst().token(ROOT);

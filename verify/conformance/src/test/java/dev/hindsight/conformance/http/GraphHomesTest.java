@@ -14,7 +14,7 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.cli.Main;
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
@@ -487,13 +487,13 @@ class GraphHomesTest {
     losePrefixesOfB();
     cluster.networks.stop("b");
     Client later = cluster.unreadyGateway(null, List.of(), List.of());
-    long start = Clock.nanos();
-    try (var _ = Clock.hurry(10)) {
+    long start = ScaledTime.nanos();
+    try (var _ = ScaledTime.hurry(10)) {
       do {
         Client.Reply refusal = later.get("/data?graph=urn:doc:1");
         assertEquals("503 NOT_READY", refusal.problem());
         assertTrue(refusal.body().contains("store b"), refusal.body());
-      } while (Clock.nanos() - start < 61_000_000_000L);
+      } while (ScaledTime.nanos() - start < 61_000_000_000L);
     }
     assertEquals(503, later.get("/ready").status());
     later.get("/ready?stores=any").ok();

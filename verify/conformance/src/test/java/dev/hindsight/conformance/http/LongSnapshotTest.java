@@ -2,7 +2,7 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.wire.Fiber;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
@@ -31,7 +31,7 @@ final class LongSnapshotTest {
   @Test
   void aJoinThatWaitsForItsReaderOutlastsAReplacementAndItsMinute(@TempDir Path folder)
       throws Exception {
-    try (var _ = Clock.hurry(10);
+    try (var _ = ScaledTime.hurry(10);
         SmallCluster cluster = new SmallCluster(folder)) {
       Client client = cluster.gateway();
       String padding = "x".repeat(100);
@@ -45,7 +45,7 @@ final class LongSnapshotTest {
               new InputStreamReader(target.toURL().openStream(), StandardCharsets.UTF_8))) {
         answer.readLine();
         load(client, "store=b&replace=true", 10, "<urn:o%d> <urn:q> <urn:new> ."::formatted);
-        Fiber.sleepNanos(Clock.realNanos(PAST_THE_MINUTE));
+        Fiber.sleepNanos(ScaledTime.realNanos(PAST_THE_MINUTE));
 
         assertEquals(ROWS, answer.lines().filter(row -> row.contains(padding)).count());
       }

@@ -2,7 +2,7 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hindsight.wire.LoopWatch;
+import dev.hindsight.wire.LoopWatchdog;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,7 +30,7 @@ abstract class OnSmallCluster {
   void start(@TempDir Path folder) {
     cluster = new SmallCluster(folder);
     client = cluster.gateway();
-    watch = LoopWatch.listen(holds::add);
+    watch = LoopWatchdog.listen(holds::add);
   }
 
   @AfterEach

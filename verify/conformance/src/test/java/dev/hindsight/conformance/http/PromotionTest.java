@@ -9,7 +9,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.conformance.Runbook;
 import dev.hindsight.conformance.Shell;
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.HandoverLease;
 import dev.hindsight.gateway.write.StandbyGate;
@@ -83,7 +83,7 @@ class PromotionTest extends OnTwoClusters {
   void soDoesOneWhoseGatewayAnswersWithoutItsLedger() throws Exception {
     attach();
     first.stopLedger();
-    try (var _ = Clock.hurry(10);
+    try (var _ = ScaledTime.hurry(10);
         Socket closed = new Socket()) {
       assertEquals(1, run(other, "promote"));
       String lost = "http://127.0.0.1:" + closedPort(closed);
@@ -111,7 +111,7 @@ class PromotionTest extends OnTwoClusters {
       assertEquals(0, Shell.run("backup", "--url", balancer.address(), saved).status());
       attachToSaved();
       ready.set(false);
-      try (var _ = Clock.hurry(10)) {
+      try (var _ = ScaledTime.hurry(10)) {
         Shell refused = Shell.run("promote", "--url", other.url());
         assertEquals(1, refused.status());
         assertTrue(refused.error().contains("--leave-primary"), refused::error);
@@ -126,7 +126,7 @@ class PromotionTest extends OnTwoClusters {
   void soDoesABalancerThatTakesAConnectionAndClosesIt() throws Exception {
     attach();
     try (MockServer balancer = MockServer.start(HttpExchange::close);
-        var _ = Clock.hurry(10)) {
+        var _ = ScaledTime.hurry(10)) {
       movePrimaryTo(balancer.address());
       Shell refused = Shell.run("promote", "--url", other.url());
       assertEquals(1, refused.status());

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.core.Clock;
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
 import dev.hindsight.text.RandomTexts;
 import java.math.BigInteger;
@@ -59,7 +59,7 @@ class SearchDifferentialTest {
 
   @Test
   void anIndexAnswersAsAScanDoes(@TempDir Path folder) throws Exception {
-    try (var _ = Clock.hurry(4);
+    try (var _ = ScaledTime.hurry(4);
         SmallCluster cluster = new SmallCluster(folder)) {
       startGateway(cluster);
       String grant = "{\"name\": \"reader\", \"read\": [\"a\"]}";

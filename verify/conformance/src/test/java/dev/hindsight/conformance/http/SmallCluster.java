@@ -14,7 +14,7 @@ import dev.hindsight.core.Release;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Policy;
-import dev.hindsight.gateway.routes.Fleet;
+import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
@@ -325,7 +325,7 @@ final class SmallCluster implements AutoCloseable {
     return keep(RemoteLedger.connect(networks.start("operator-" + parts.size()), HUB));
   }
 
-  private final class OnlyHub implements Fleet {
+  private final class OnlyHub implements NodeDirectory {
     @Override
     public CompletableFuture<List<Member>> ask() {
       return CompletableFuture.completedFuture(

@@ -3,8 +3,8 @@ package dev.hindsight.conformance.http;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.bench.driver.Endpoint;
-import dev.hindsight.bench.survey.Server;
 import dev.hindsight.bench.survey.Survey;
+import dev.hindsight.bench.survey.SurveyTarget;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -19,7 +19,7 @@ class SurveyTest extends OnSmallCluster {
   void everyTaskOfTheSurveyGetsItsExpectedAnswer() throws IOException {
     StringWriter table = new StringWriter();
     new Survey(
-            new Server.Gateway(
+            new SurveyTarget.Gateway(
                 new Endpoint(URI.create(client.url()), null, null), List.of("a", "b")),
             null,
             Duration.ZERO)

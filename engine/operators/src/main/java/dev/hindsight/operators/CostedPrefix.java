@@ -1,0 +1,291 @@
+package dev.hindsight.operators;
+
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
+/** The first members of an order, with the rows and the cost that {@link JoinSample} predict. */
+final class CostedPrefix {
+  // In index look-ups.
+  private static final double MATCH_COST = 0.5;
+  private static final double NESTED_COST = 3;
+  private static final double HASH_COST = 0.25;
+
+  /** A side that begins with fewer only looks cheap, as long as scouts miss the hub behind it. */
+  private static final int LEAST_SIDE_MATCHES = 16;
+
+  final @Nullable CostedPrefix previous;
+  final int member;
+  final long placed;
+  final double rows;
+  final double fanOut;
+
+  /** With a side that is under way, as if a {@link SideJoin} will end it. */
+  double cost;
+
+  private final ConjunctionMembers members;
+  private final JoinSample scouts;
+
+  /** How many rows each scout stands for, in proportion. */
+  private double[] weights;
+
+  private int[][] columns;
+
+  /** Matches that the scouts have yet to take. Most prospects are dropped before they need to. */
+  private @Nullable SampleMatches untaken;
+
+  /** Variables whose values the scouts do not know. */
+  private long unknown;
+
+  private @Nullable Side side;
+
+  /** Negative until it is needed. */
+  private long leaves = -1;
+
+  /**
+   * Members that share no variable with the rows before them.
+   *
+   * @param start the order before them
+   * @param variables their own
+   * @param outer those of the rows before them
+   * @param mostCost past which the cross product is taken after all
+   * @param crossCost the order's cost in that case
+   */
+  private record Side(
+      CostedPrefix start, long variables, long outer, double mostCost, double crossCost) {}
+
+  /** Starts at some rows of a batch, each of which stands for its weight in rows. */
+  CostedPrefix(
+      ConjunctionMembers members, JoinSample scouts, long placed, Batch sample, double[] weights) {
+    this.members = members;
+    this.scouts = scouts;
+    this.placed = placed;
+    this.weights = weights;
+    previous = null;
+    member = -1;
+    columns = sample.columns();
+    double sum = 0;
+    for (double weight : weights) {
+      sum += weight;
+    }
+    rows = sum;
+    fanOut = 1;
+    cost = 0;
+  }
+
+  private CostedPrefix(CostedPrefix previous, int member, double fanOut, double costPerRow) {
+    this.previous = previous;
+    this.member = member;
+    this.fanOut = fanOut;
+    members = previous.members;
+    scouts = previous.scouts;
+    weights = previous.weights;
+    columns = previous.columns;
+    unknown = previous.unknown;
+    placed = previous.placed | 1L << member;
+    rows = previous.rows * fanOut;
+    cost =
+        (previous.side == null ? previous.cost : previous.side.crossCost)
+            + previous.rows * costPerRow
+            + rows * MATCH_COST;
+  }
+
+  /** What any order that begins so will cost: each row will be looked up at least once more. */
+  double least() {
+    return placed == members.all ? cost : cost + (side == null ? rows : rows / side.start.rows);
+  }
+
+  /** See {@link ConjunctionMembers#leaves}. */
+  boolean isLeaf(int next) {
+    leaves = leaves < 0 ? members.leaves(placed) : leaves;
+    return (leaves >>> next & 1) != 0;
+  }
+
+  /** The same, where its last member is known to give so many rows. */
+  CostedPrefix givingAtLeast(double least) {
+    if (rows >= least) {
+      return this;
+    }
+    CostedPrefix before = requireNonNull(previous);
+    CostedPrefix wider = new CostedPrefix(before, member, least / before.rows, 1);
+    wider.untaken = untaken;
+    wider.unknown = unknown;
+    return wider;
+  }
+
+  /** This order with one more member. What scouts cannot try is as the optimizer expected. */
+  CostedPrefix then(int next) {
+    CostedPrefix longer = plainlyThen(next);
+    if (side != null) {
+      longer.followSide(side, this);
+    } else if (rows >= SideJoin.LEAST_ROWS
+        && longer.fanOut >= LEAST_SIDE_MATCHES
+        && scouts.maySideJoin(next)
+        && members.operators[next] instanceof MatchOperator) {
+      long outer = members.bound(placed) | members.present(new Batch(columns, 0));
+      if ((members.mentions(next) & outer) == 0 && members.mentions(next) != 0) {
+        longer.extendSide(new Side(this, 0, outer, longer.rows / 4, cost), this);
+      }
+    }
+    return longer;
+  }
+
+  private void followSide(Side open, CostedPrefix before) {
+    if (!members.extendsSide(member, open.variables)) {
+      return;
+    }
+    if ((members.mentions(member) & open.outer) == 0) {
+      extendSide(open, before);
+      return;
+    }
+    if (members.operators[member] instanceof MatchOperator pattern
+        && (members.mentions(member) & before.unknown) == 0) {
+      double keys = before.rows / open.start.rows;
+      double hashed =
+          keys
+              * before.fanOut(
+                  scouts.at(member, pattern, members.without(before.columns, open.outer), false)
+                      .degrees,
+                  Long.MAX_VALUE);
+      double own = before.cost - open.start.cost + keys + hashed * (MATCH_COST + HASH_COST);
+      if (own <= open.mostCost && hashed <= SideJoin.mostRows(scouts.batchRows()) / 2.0) {
+        cost = open.start.cost + own + open.start.rows * HASH_COST + rows * MATCH_COST;
+      }
+    }
+  }
+
+  /** Its member runs once, and not for each row before the side. */
+  private void extendSide(Side open, CostedPrefix before) {
+    double once = before.cost + (cost - open.crossCost) / open.start.rows;
+    if (once - open.start.cost <= open.mostCost && placed != members.all) {
+      side =
+          new Side(
+              open.start,
+              open.variables | members.mentions(member),
+              open.outer,
+              open.mostCost,
+              cost);
+      cost = once;
+    }
+  }
+
+  private CostedPrefix plainlyThen(int next) {
+    takeMatches();
+    Operator operator = members.operators[next];
+    boolean isKnown = (members.mentions(next) & unknown) == 0;
+    if (isKnown && operator instanceof MatchOperator pattern) {
+      return then(next, scouts.at(next, pattern, columns, !isLeaf(next)));
+    }
+    if (isKnown && members.inlineRows(next) > 0) {
+      return thenInline(next);
+    }
+    boolean isFlat = operator instanceof MatchOperator || operator instanceof FilterOperator;
+    CostedPrefix longer =
+        new CostedPrefix(this, next, members.guess(next, placed), isFlat ? 1 : NESTED_COST);
+    longer.unknown |= members.fresh(next, placed);
+    return longer;
+  }
+
+  private CostedPrefix then(int next, SampleMatches matches) {
+    long most = members.needsOneMatch(next, placed) ? 1 : Long.MAX_VALUE;
+
+    CostedPrefix longer = new CostedPrefix(this, next, fanOut(matches.degrees, most), 1);
+    if (isLeaf(next)) {
+      longer.weigh(matches.degrees, most);
+    } else {
+      longer.untaken = matches;
+    }
+    return longer;
+  }
+
+  private CostedPrefix thenInline(int next) {
+    long[] degrees = new long[weights.length];
+    int[][] values =
+        scouts.through(
+            members.operators[next], columns, weights, members.inlineRows(next), degrees);
+    CostedPrefix longer = new CostedPrefix(this, next, fanOut(degrees, Long.MAX_VALUE), 1);
+    if (members.fresh(next, placed) == 0) {
+      longer.weigh(degrees, Long.MAX_VALUE);
+    } else {
+      longer.goOn(values, degrees);
+    }
+    return longer;
+  }
+
+  private double fanOut(long[] degrees, long most) {
+    double before = 0;
+    double after = 0;
+    int alive = 0;
+    for (int scout = 0; scout < weights.length; scout++) {
+      before += weights[scout];
+      after += weights[scout] * Math.min(most, degrees[scout]);
+      alive += weights[scout] > 0 ? 1 : 0;
+    }
+    // That no scout found a match does not mean that no row will.
+    return after > 0 ? after / before : 0.5 / (alive + 1);
+  }
+
+  /**
+   * Where each row has a scout, it matters which of them a test drops: that may be the one that
+   * leads to a hub. In a mere sample, those that are dropped still tell of the others.
+   */
+  private void weigh(long[] degrees, long most) {
+    if (requireNonNull(previous).rows <= weights.length) {
+      double[] after = new double[weights.length];
+      boolean any = false;
+      for (int scout = 0; scout < after.length; scout++) {
+        after[scout] = weights[scout] * Math.min(most, degrees[scout]);
+        any |= after[scout] > 0;
+      }
+      weights = any ? after : weights;
+    }
+  }
+
+  private void takeMatches() {
+    if (untaken != null) {
+      int[][] longer = untaken.extend(columns);
+      if (side != null && side.start.placed == requireNonNull(previous).placed) {
+        scatter(longer);
+      }
+      goOn(longer, untaken.degrees);
+      untaken = null;
+    }
+  }
+
+  /** Both lists of a cross product are drawn in order, so only its diagonal would be seen. */
+  private void scatter(int[][] longer) {
+    int[] order = new int[weights.length];
+    int stride = RowIndex.goldenStride(order.length);
+    for (int scout = 0, at = member % order.length;
+        scout < order.length;
+        scout++, at = (at + stride) % order.length) {
+      order[scout] = at;
+    }
+    for (int slot = 0; slot < longer.length; slot++) {
+      if (longer[slot] != null && columns[slot] == null) {
+        longer[slot] = Batch.gather(longer[slot], order, order.length);
+      }
+    }
+  }
+
+  private void goOn(int[][] longer, long[] degrees) {
+    double[] heavier = weights.clone();
+    for (int slot = 0; slot < longer.length; slot++) {
+      int[] drawn = columns[slot] == null ? longer[slot] : null;
+      for (int scout = 0; drawn != null && scout < heavier.length; scout++) {
+        heavier[scout] = drawn[scout] == SampleMatches.LOST ? 0 : heavier[scout];
+      }
+    }
+    boolean any = false;
+    for (int scout = 0; scout < heavier.length; scout++) {
+      heavier[scout] *= (double) degrees[scout];
+      any |= heavier[scout] > 0;
+    }
+    if (any) {
+      columns = longer;
+      weights = heavier;
+    } else {
+      unknown |= members.fresh(member, requireNonNull(previous).placed);
+    }
+  }
+}

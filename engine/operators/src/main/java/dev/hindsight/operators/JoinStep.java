@@ -1,0 +1,61 @@
+package dev.hindsight.operators;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.Decoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One member of a conjunction in its place in an order, and the rest of that order.
+ *
+ * @param placed the members that ran before it
+ * @param rivals the later patterns that could bind one of its variables in its place
+ * @param fanOut the rows for each row in that a sample has shown, or 0
+ */
+record JoinStep(
+    int member,
+    long placed,
+    boolean needsOneMatch,
+    int[] dead,
+    int counter,
+    long rivals,
+    double fanOut,
+    @Nullable JoinStep next) {
+
+  /** The first leg of an order for the last members. */
+  static JoinStep of(ConjunctionMembers members, int[] order, double[] fanOuts) {
+    JoinStep step = null;
+    long placed = members.all;
+    for (int at = order.length - 1; at >= 0; at--) {
+      int member = order[at];
+      placed &= ~(1L << member);
+      if (!members.isReady(member, placed)) {
+        throw Decoder.malformed("a member of a conjunction comes before what it needs");
+      }
+      step =
+          new JoinStep(
+              member,
+              placed,
+              members.needsOneMatch(member, placed),
+              members.dead(member, placed),
+              members.counter(member, placed),
+              members.rivals(member, placed),
+              fanOuts[at],
+              step);
+    }
+    return requireNonNull(step);
+  }
+
+  /** The same order, with a later member moved to the front. */
+  JoinStep startingWith(int first, ConjunctionMembers members) {
+    int[] order = new int[members.count - Long.bitCount(placed)];
+    order[0] = first;
+    int count = 1;
+    for (JoinStep step = this; step != null; step = step.next) {
+      if (step.member != first) {
+        order[count++] = step.member;
+      }
+    }
+    return of(members, order, new double[order.length]);
+  }
+}

@@ -1,0 +1,25 @@
+package dev.hindsight.views;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The time for which a view or a partition is not tried again, since it has failed. It doubles each
+ * time.
+ */
+final class Backoff {
+  private static final long FIRST_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final int MOST_DOUBLINGS = 8;
+
+  private int failures;
+  private volatile long endNanos = System.nanoTime();
+
+  synchronized void begin() {
+    if (isOver()) {
+      endNanos = System.nanoTime() + (FIRST_NANOS << Math.min(MOST_DOUBLINGS, failures++));
+    }
+  }
+
+  boolean isOver() {
+    return System.nanoTime() - endNanos >= 0;
+  }
+}

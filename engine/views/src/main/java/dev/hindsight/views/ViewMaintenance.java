@@ -1,0 +1,184 @@
+package dev.hindsight.views;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.QueryBlocks;
+import dev.hindsight.wire.Fiber;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Holds all partitions of a view at one version, and moves them to that of each reader in turn. */
+final class ViewMaintenance {
+  /**
+   * A query runs by itself if one other holds the view for this long, and for a few of its runs.
+   */
+  private static final long LEAST_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private static final int PATIENCE_RUNS = 10;
+
+  /** An older query runs by itself: all others would wait for the way there and back. */
+  private static final int MOST_VERSIONS_BACK = 2048;
+
+  private final Definition definition;
+  private final ViewContext context;
+  private final RecentChanges log;
+  private final Runner model;
+  private final QueryBlocks blocks;
+  private final Partitions partitions;
+  private final Balance balance;
+  private final FiberMutex fiberMutex = new FiberMutex();
+  private volatile Catalog at;
+  private volatile long movedAtNanos = System.nanoTime();
+
+  ViewMaintenance(
+      Definition definition,
+      ViewContext context,
+      RecentChanges log,
+      Runner first,
+      Partitions partitions,
+      Balance balance) {
+    this.definition = definition;
+    this.context = context;
+    this.log = log;
+    this.partitions = partitions;
+    this.balance = balance;
+    at = first.catalog();
+    blocks = QueryBlocks.of(first.like().shape());
+    model = first.forUpkeep(at, 0);
+  }
+
+  long version() {
+    return at.version();
+  }
+
+  /** Runs queries for no request, at the newest version. */
+  Runner atLatest(long millis) {
+    return model.forUpkeep(log.latest(), millis);
+  }
+
+  /** Reads at a version. Null if the view cannot be there, or not soon enough for a partition. */
+  @Nullable Rows readAt(Catalog version, List<Term> key, Supplier<@Nullable Rows> reading) {
+    return fiberMutex.take(
+        patienceNanos(partitions.byKey().get(key)), () -> moveTo(version) ? reading.get() : null);
+  }
+
+  private static long patienceNanos(@Nullable CachedPartition needed) {
+    return LEAST_PATIENCE_NANOS + (needed == null ? 0 : PATIENCE_RUNS * needed.fillNanos);
+  }
+
+  /** Takes in new partitions. After a long fill they do most of their catching up out of turn. */
+  void keep(Map<List<Term>, CachedPartition> filled, Catalog filledAt) {
+    Catalog ahead = at;
+    boolean behind = ahead.version() > filledAt.version();
+    if (behind && !bring(filled, filledAt, ahead)) {
+      return;
+    }
+    Catalog reached = behind ? ahead : filledAt;
+    var _ =
+        fiberMutex.take(
+            patienceNanos(filled.values().stream().findAny().orElse(null)),
+            () -> {
+              if (at.version() > reached.version() ? bring(filled, reached, at) : moveTo(reached)) {
+                filled.values().forEach(partitions::keep);
+              }
+              return true;
+            });
+  }
+
+  /** Brings it up to date if no query has for so long: its version must stay readable. */
+  void keepUp(long idleNanos) {
+    if (System.nanoTime() - movedAtNanos >= idleNanos && fiberMutex.isFree()) {
+      var _ = fiberMutex.take(LEAST_PATIENCE_NANOS, () -> moveTo(log.latest()));
+    }
+  }
+
+  /** Says whether it is now at that version. What cannot be brought forward is dropped. */
+  private boolean moveTo(Catalog target) {
+    if (at.version() - target.version() > MOST_VERSIONS_BACK) {
+      return false;
+    }
+    if (target.version() != at.version()
+        && !partitions.byKey().isEmpty()
+        && !bring(partitions.byKey(), at, target)) {
+      if (target.version() < at.version()) {
+        return false;
+      }
+      reset();
+    }
+    at = target;
+    movedAtNanos = System.nanoTime();
+    return true;
+  }
+
+  private void reset() {
+    partitions.byKey().values().forEach(partitions::drop);
+    balance.reset();
+  }
+
+  /**
+   * Takes some partitions from one version to another, or says false. They are then as they were,
+   * or dropped.
+   */
+  private boolean bring(Map<List<Term>, CachedPartition> some, Catalog from, Catalog to) {
+    long start = Fiber.computingNanos();
+    long worthNanos =
+        Math.max(
+            partitions.fillNanos(),
+            some.values().stream().limit(1).mapToLong(cached -> cached.fillNanos).sum());
+    try (Growth growth = new Growth(context)) {
+      Difference difference =
+          Difference.between(
+              from,
+              to,
+              log,
+              definition,
+              model.charging(growth),
+              worthNanos,
+              isCopied(from) && isCopied(to));
+      return difference != null && tryApply(difference, some, growth);
+    } finally {
+      balance.keptUp(Fiber.computingNanos() - start);
+    }
+  }
+
+  private boolean tryApply(
+      Difference difference, Map<List<Term>, CachedPartition> some, Growth growth) {
+    try {
+      apply(difference, some, growth);
+      return true;
+    } catch (RuntimeException | Error halfApplied) {
+      // New partitions are brought up out of turn, while others read those that are kept.
+      some.values().forEach(partitions::drop);
+      if (halfApplied instanceof TooLarge) {
+        return false;
+      }
+      throw halfApplied;
+    }
+  }
+
+  private boolean isCopied(Catalog version) {
+    Query query = model.like();
+    return blocks.isLocal(version, query.stores(), query.copy().at(version).coverage());
+  }
+
+  private void apply(Difference difference, Map<List<Term>, CachedPartition> some, Growth growth) {
+    Collection<CachedPartition> reached =
+        definition.narrowing().isEmpty() || difference.keys().isEmpty()
+            ? difference.keys().stream().map(some::get).filter(Objects::nonNull).toList()
+            : some.values();
+    for (CachedPartition cached : reached) {
+      if (difference.give(
+          cached.key.subList(0, definition.lifted().size()),
+          (row, counts) -> cached.partition.add(row, counts, growth))) {
+        cached.rows = null;
+        partitions.reweigh(cached);
+      }
+    }
+  }
+}

@@ -1,0 +1,368 @@
+package dev.hindsight.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.compact.CompactStore;
+import dev.hindsight.compact.Part;
+import dev.hindsight.compact.memory.Workers;
+import dev.hindsight.compact.table.Load;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
+import dev.hindsight.core.Term;
+import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Network;
+import dev.hindsight.writer.protocol.ShardBatch;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a copy its rows in bulk: from its disk, a peer or the replicas. Methods block. */
+final class CopyBuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(CopyBuilder.class);
+
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** Adding a store later costs more, so a failure is first tried again. */
+  private static final int ATTEMPTS = 3;
+
+  /** Besides those that keep the cores busy, since a thread waits for what it reads. */
+  private static final int WAITING_THREADS = 2;
+
+  /**
+   * A copy is what ends an overload, so a build that is crowded out may take so many times its
+   * threads.
+   */
+  private static final int MOST_REINFORCEMENT = 4;
+
+  /** Work beside a copy in service leaves most of the cores to queries. */
+  private static final int CORES_PER_BACKGROUND_THREAD = 3;
+
+  /** Four times what one takes. */
+  private static final long HEAP_BYTES_PER_THREAD = 80 << 20;
+
+  private static final long CACHE_BYTES_PER_THREAD = 4 << 20;
+  private static final long LEAST_CACHE_BYTES = 32 << 20;
+
+  /** A large copy comes from many shards, and each thread reads ahead in all of them at once. */
+  private static final int BYTES_PER_CACHED = 32;
+
+  /** A build takes up to a fifth more than its result. */
+  static final double BUILDING_OVERHEAD = 1.2;
+
+  /** One store's segments, which hold it as of a position. */
+  private record Lent(int store, Position position, List<Part> parts) {}
+
+  private final Copy copy;
+  private final Network network;
+  private final LedgerClient ledger;
+  private final CopyMemoryPool pool;
+  private final Executor threads;
+  private final ReentrantLock staging = new ReentrantLock(true);
+
+  CopyBuilder(
+      Copy copy, Network network, LedgerClient ledger, CopyMemoryPool pool, Executor threads) {
+    this.copy = copy;
+    this.network = network;
+    this.ledger = ledger;
+    this.pool = pool;
+    this.threads = threads;
+  }
+
+  /**
+   * Takes it from another holder if one has it or will, and else from the replicas.
+   *
+   * @param urgent false if nothing waits for it
+   */
+  void build(PeerCopies peers, List<String> holders, long expectedBytes, boolean urgent) {
+
+    LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
+    Position borrowed = peers.borrow(holders, expectedBytes, this::makeRoom);
+    if (borrowed == null) {
+      pool.makeFor(copy, (long) (BUILDING_OVERHEAD * expectedBytes));
+      merge(urgent, expectedBytes);
+    } else {
+      resumeFrom(borrowed);
+    }
+  }
+
+  /** Takes it from the folder that an earlier process left. */
+  void reopen(CopyManifest manifest) throws IOException {
+    if (!manifest.leadsTo(snapshot())) {
+      copy.end("the one on disk is of another history");
+    }
+    makeRoom(CopyFiles.bytesIn(copy.folder));
+    copy.open(CompactStore.open(copy.folder.resolve(CopyFiles.DATA)));
+    resumeFrom(manifest.position());
+  }
+
+  private void makeRoom(long bytes) {
+    copy.checkOpen();
+    if (bytes > pool.limitBytes()) {
+      throw outOfRoom(copy.scope());
+    }
+    pool.makeFor(copy, bytes);
+  }
+
+  /**
+   * An image may hold some commits past their position. Applying those again ends in the same
+   * state, so the copy is exact once it has applied all that there were when it got the image.
+   */
+  void resumeFrom(Position position) {
+    if (!position.leadsTo(snapshot())) {
+      copy.end("the ledger was rebuilt, or a store dropped");
+    }
+    lagging().forEach(store -> copy.reached(store, position));
+  }
+
+  private List<Integer> lagging() {
+    return BitSet.valueOf(new long[] {copy.lagging()}).stream().boxed().toList();
+  }
+
+  private static int threadCount(boolean urgent) {
+    int cores = Runtime.getRuntime().availableProcessors();
+    return affordable(urgent ? cores + WAITING_THREADS : 1 + cores / CORES_PER_BACKGROUND_THREAD);
+  }
+
+  private static int affordable(int threadCount) {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, threadCount);
+  }
+
+  private BorrowedSegments borrowing(int threadCount, long copyBytes) {
+    long cacheBytes =
+        Math.max(
+            LEAST_CACHE_BYTES + threadCount * CACHE_BYTES_PER_THREAD, copyBytes / BYTES_PER_CACHED);
+    return new BorrowedSegments(network, cacheBytes, copy::checkOpen);
+  }
+
+  /** Builds the tables from all stores that answer. The others are left lagging. */
+  private void merge(boolean urgent, long expectedBytes) {
+    int threadCount = threadCount(urgent);
+    int spare = urgent ? affordable(MOST_REINFORCEMENT * threadCount) - threadCount : 0;
+    try (BorrowedSegments segments = borrowing(threadCount, expectedBytes)) {
+      List<Lent> answered =
+          all(lagging(), store -> insist(segments, store)).stream()
+              .flatMap(Optional::stream)
+              .toList();
+      List<Part> parts = answered.stream().flatMap(store -> store.parts.stream()).toList();
+      copy.open(
+          CompactStore.build(
+              parts,
+              new Workers(threadCount, spare, copy::checkOpen),
+              copy.heard().level() >= Release.SECOND_LEVEL,
+              this::requireRoom));
+      requireRoom(copy.bytes(), 0);
+      LOG.info("{} MiB were read of {} segments", segments.fetchedBytes() >> 20, parts.size());
+      answered.forEach(each -> copy.reached(each.store, each.position));
+    } catch (NoRoom _) {
+      throw outOfRoom(copy.scope());
+    }
+  }
+
+  /**
+   * A copy that turns out larger than was expected takes the room of an older one. What its build
+   * needs only for a while may take the slack as well.
+   */
+  private void requireRoom(long copyBytes, long workingBytes) {
+    long bytes = copyBytes + Math.max(0, workingBytes - (pool.peakBytes() - pool.limitBytes()));
+    if (bytes > pool.limitBytes()) {
+      throw new NoRoom();
+    }
+    if (pool.usedBytes() - copy.bytes() + bytes > pool.limitBytes()) {
+      pool.makeFor(copy, bytes);
+    }
+  }
+
+  private NoRoom outOfRoom(CopyScope scope) {
+    pool.sizes().exceeded(copy.heard(), scope, pool.limitBytes());
+    pool.ranOutFor(scope);
+    copy.end("it does not fit");
+    return new NoRoom();
+  }
+
+  private Workers workers(int threadCount) {
+    CompactStore tables = requireNonNull(copy.tables());
+    RewriteThrottle throttle = new RewriteThrottle(tables, pool, threadCount);
+    return new Workers(
+        threadCount,
+        () -> {
+          copy.checkOpen();
+          throttle.requireRoom();
+        });
+  }
+
+  /** Runs them side by side. It waits for all, even if some fail. */
+  private <T, R> List<R> all(List<T> items, Function<T, R> work) {
+    List<CompletableFuture<R>> started =
+        items.stream()
+            .map(it -> CompletableFuture.supplyAsync(() -> work.apply(it), threads))
+            .toList();
+    Fiber.await(CompletableFuture.allOf(started.toArray(CompletableFuture[]::new)));
+    return started.stream().map(CompletableFuture::resultNow).toList();
+  }
+
+  private Optional<Lent> insist(BorrowedSegments segments, int store) {
+    for (int attempt = 0; attempt < ATTEMPTS && !copy.hasEnded(); attempt++) {
+      try {
+        Fiber.sleepNanos(attempt * RETRY_NANOS);
+        return Optional.of(borrow(segments, store, lacking(store, null)));
+      } catch (HindsightException failure) {
+        LOG.debug("Store {} lent no segments: {}", store, failure.getMessage());
+      }
+    }
+    if (pool.isServedByAnother(copy, store)) {
+      copy.end("a store that the copy in service holds does not answer");
+    }
+    copy.checkOpen();
+    return Optional.empty();
+  }
+
+  private Lent borrow(BorrowedSegments segments, int store, Predicate<Term> wanted) {
+    Catalog catalog = snapshot();
+    List<Shard> shards =
+        catalog.layout().shardsOf(store).stream()
+            .filter(shard -> catalog.lastCommit(shard.id()) > 0)
+            .toList();
+    return new Lent(
+        store,
+        Position.of(catalog),
+        flat(all(shards, shard -> segments.shard(catalog, shard, wanted))));
+  }
+
+  private static List<Part> flat(List<List<Part>> parts) {
+    return parts.stream().flatMap(List::stream).toList();
+  }
+
+  /** The predicates of a store that the copy should hold, but for those of a scope. */
+  Predicate<Term> lacking(int store, @Nullable CopyScope current) {
+    CopyScope scope = copy.scope();
+    return it -> scope.holds(store, it) && (current == null || !current.holds(store, it));
+  }
+
+  /** Fetches what the copy lacks of a lagging store, in place of any such rows that it has. */
+  void fetch(int store) {
+    CopyScope current = copy.current(store);
+    List<Lent> lent = new ArrayList<>();
+    Load load;
+    try {
+      load =
+          stage(
+              segments -> {
+                lent.add(borrow(segments, store, lacking(store, current)));
+                return lent.getFirst().parts;
+              });
+    } catch (NoRoom full) {
+      if (current == null) {
+        copy.files.outdate(() -> copy.forsake(store));
+      }
+      throw full;
+    }
+    if (!copy.fetched(store, current, load, lent.getFirst().position)) {
+      requireNonNull(copy.tables()).discard(load);
+      fetch(store);
+    }
+  }
+
+  /** Brings some predicates of one store's part of a load into the tables, unseen. */
+  Load stage(List<ShardBatch> batches, Predicate<Term> wanted) {
+    Layout layout = copy.heard().layout();
+    List<ShardBatch> filed = batches.stream().filter(part -> part.batch().hasFiles()).toList();
+    return stage(segments -> flat(all(filed, part -> segments.load(layout, part, wanted))));
+  }
+
+  /** Frees what earlier loads have replaced or cleared, and the bits that told their rows apart. */
+  private void settle(RewriteThrottle throttle) {
+    CompactStore tables = requireNonNull(copy.tables());
+    long version = tables.appliedVersion();
+    Fiber.sleepNanos(Copy.HANDOVER_NANOS);
+    tables.settle(version, throttle::awaitRoom);
+  }
+
+  /**
+   * Ends a copy that stays over its limit. While loads are being staged, each of them sees to it.
+   */
+  void keepWithinLimit() {
+    if (copy.bytes() > pool.limitBytes() && staging.tryLock()) {
+      try {
+        shrinkOrEnd();
+      } finally {
+        staging.unlock();
+      }
+    }
+  }
+
+  /**
+   * Says whether the copy is within its limit now. It settles twice, since the last load may be
+   * applied or discarded during the first time.
+   */
+  private boolean shrinkOrEnd() {
+    CompactStore tables = requireNonNull(copy.tables());
+    RewriteThrottle throttle = new RewriteThrottle(tables, pool);
+    for (int round = 0; round < 2; round++) {
+      settle(throttle);
+      if (tables.withoutReplaced(tables::bytes) <= pool.limitBytes()) {
+        return true;
+      }
+      if (throttle.hasRefused() || copy.loads.holdRows()) {
+        return false;
+      }
+    }
+    endAsOutgrown();
+    return false;
+  }
+
+  void endAsOutgrown() {
+    pool.ranOutFor(copy.scope());
+    copy.end("it has outgrown its memory");
+  }
+
+  boolean isStaging() {
+    return staging.isLocked();
+  }
+
+  /** One at a time, since each takes threads and memory. A silent store holds up no other. */
+  private Load stage(Function<BorrowedSegments, List<Part>> borrower) {
+    int threadCount = threadCount(false);
+    try (BorrowedSegments segments = borrowing(threadCount, 0)) {
+      List<Part> parts = borrower.apply(segments);
+      staging.lock();
+      try {
+        if (pool.usedBytes() > pool.limitBytes() && !shrinkOrEnd()) {
+          throw new NoRoom();
+        }
+        return requireNonNull(copy.tables()).stage(parts, workers(threadCount));
+      } finally {
+        staging.unlock();
+      }
+    } catch (NoRoom full) {
+      pool.ranOutFor(copy.scope());
+      throw full;
+    }
+  }
+
+  /** Minutes of work are not given up because the ledger is away for a while. */
+  private Catalog snapshot() {
+    while (true) {
+      copy.checkOpen();
+      try {
+        return Fiber.await(ledger.snapshot());
+      } catch (HindsightException _) {
+        Fiber.sleepNanos(RETRY_NANOS);
+      }
+    }
+  }
+}

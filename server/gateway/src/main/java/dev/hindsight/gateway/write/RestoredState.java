@@ -1,0 +1,69 @@
+package dev.hindsight.gateway.write;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Confinement;
+import dev.hindsight.catalog.Standby;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.rdf.TermRules;
+import dev.hindsight.wire.Fiber;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a cluster notes when it is given another's data, by a restore or as a standby. The settings
+ * are named so that they outlive a forced start, as a standby's state does.
+ */
+public final class RestoredState {
+  private static final String KEY_SCOPE = Standby.SETTING + "/key-scope";
+  private static final String GRAPH_BASES = Standby.SETTING + "/graph-bases";
+
+  private RestoredState() {}
+
+  /**
+   * Sets the idempotency keys of this cluster's administration apart from any that a backup brings.
+   * Tokens and plans do not travel, so a change of them elsewhere has not been made here.
+   */
+  public static void separateKeys(Call call) {
+    String restored = call.exchange().header(Rewinds.RESTORES);
+    boolean ownBackup = restored != null && !restored.equals("0");
+    if (!ownBackup && keyScope(call.catalog()).isEmpty()) {
+      set(call, KEY_SCOPE, call.catalog().timeline().era() + ":");
+    }
+  }
+
+  /** What goes before those keys. It is empty in a cluster that has been given none. */
+  static String keyScope(Catalog catalog) {
+    return catalog.settings().getOrDefault(KEY_SCOPE, "");
+  }
+
+  /** Those under which other clusters have named the graphs of paths. */
+  public static List<String> graphBases(Catalog catalog) {
+    return catalog.settings().getOrDefault(GRAPH_BASES, "").lines().toList();
+  }
+
+  /** Adds one, and returns the version. */
+  public static long addGraphBase(Call call, String base) {
+    return set(
+        call,
+        GRAPH_BASES,
+        Stream.concat(graphBases(call.catalog()).stream(), Stream.of(TermRules.iri(base).text()))
+            .distinct()
+            .collect(Collectors.joining("\n")));
+  }
+
+  /** Makes a store {@code --no-copy}, and returns the version. */
+  public static long confine(Call call, String name) {
+    Store store = call.rights().writableStore(call.catalog().layout(), name);
+    Change.Setting all = new Confinement(List.of(store.name())).asOf(call.catalog()).asSetting();
+    return set(call, all.key(), all.value());
+  }
+
+  private static long set(Call call, String key, String value) {
+    call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+    return Fiber.await(call.backend().ledger().amend(new Change.Setting(key, value)));
+  }
+}

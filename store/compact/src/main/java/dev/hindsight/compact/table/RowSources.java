@@ -1,0 +1,143 @@
+package dev.hindsight.compact.table;
+
+import dev.hindsight.compact.memory.BitBuffer;
+import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.compact.memory.Memory;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sources of a chunk's rows. A row's member is its one source, or else the place of a set: a
+ * count, and sources in the order of their graphs.
+ *
+ * @param stores the mask of the stores that they are in
+ * @param all every source, unless they are many
+ * @param staged one source for each side of each load
+ */
+record RowSources(Codebook codes, long sets, long stores, int @Nullable [] all, int[] staged) {
+  private static final int MOST_LISTED = 32;
+
+  static RowSources read(Blob blob, Decoder header) {
+    long sets = blob.address() + header.number();
+    long stores = header.fixed();
+    int[] all = header.ints();
+    int[] staged = header.ints();
+    return new RowSources(
+        Codebook.read(blob, header), sets, stores, all.length > MOST_LISTED ? null : all, staged);
+  }
+
+  /** How many sources a member has. */
+  int size(int member) {
+    return member < Sources.MOST ? 1 : Memory.intAt(sets, member - Sources.MOST);
+  }
+
+  int source(int member, int index) {
+    return member < Sources.MOST ? member : Memory.intAt(sets, member - Sources.MOST + 1 + index);
+  }
+
+  /** The index of a member's first source whose graph is not below one. */
+  int firstFrom(int member, int graph, Sources sources) {
+    int low = 0;
+    for (int left = size(member) + 1; left > 1; left -= left >>> 1) {
+      low += sources.graph(source(member, low + (left >>> 1) - 1)) < graph ? left >>> 1 : 0;
+    }
+    return low;
+  }
+
+  /** Gathers the members of one chunk. */
+  static final class Writer {
+    private final Sources sources;
+    private final Map<IntBuffer, Integer> sets = new LinkedHashMap<>();
+    private final Set<Integer> some = new TreeSet<>();
+    private final List<Integer> staged = new ArrayList<>();
+
+    /** Sources that have been noted, by their low bits. */
+    private final int[] noted = new int[64];
+
+    private long stores;
+    private int setInts;
+    private int[] lastSet = {};
+    private int lastMember;
+
+    Writer(Sources sources) {
+      this.sources = sources;
+      Arrays.fill(noted, Sources.NONE);
+    }
+
+    /** The member for some sources, which may repeat. */
+    int of(int[] tags, int from, int to) {
+      if (to - from == 1) {
+        return note(tags[from]);
+      }
+      if (!Arrays.equals(lastSet, 0, lastSet.length, tags, from, to)) {
+        lastSet = Arrays.copyOfRange(tags, from, to);
+        lastMember = ofSet(lastSet);
+      }
+      return lastMember;
+    }
+
+    private int ofSet(int[] tags) {
+      long[] byGraph = new long[tags.length];
+      Arrays.setAll(byGraph, i -> Pairs.of(sources.graph(tags[i]), note(tags[i])));
+      Arrays.sort(byGraph);
+      IntBuffer set = IntBuffer.allocate(tags.length);
+      for (int i = 0; i < tags.length; i++) {
+        if (i == 0 || byGraph[i] != byGraph[i - 1]) {
+          set.put(Pairs.value(byGraph[i]));
+        }
+      }
+      int size = set.flip().limit();
+      if (size == 1) {
+        return tags[0];
+      }
+      Integer known = sets.putIfAbsent(set, Sources.MOST + setInts);
+      if (known != null) {
+        return known;
+      }
+
+      setInts += 1 + size;
+      return Sources.MOST + setInts - 1 - size;
+    }
+
+    private int note(int source) {
+      if (noted[source % noted.length] != source) {
+        noted[source % noted.length] = source;
+        stores |= 1L << sources.store(source);
+        if (some.size() <= MOST_LISTED) {
+          some.add(source);
+        }
+        if (sources.load(source) != null
+            && staged.stream().noneMatch(other -> isStagedWith(other, source))) {
+          staged.add(source);
+        }
+      }
+      return source;
+    }
+
+    private boolean isStagedWith(int one, int other) {
+      return sources.load(one) == sources.load(other)
+          && sources.subtracts(one) == sources.subtracts(other);
+    }
+
+    /** Replaces members with their codes, and returns the width of those. */
+    int write(int[] members, int size, Rows scratch, BitBuffer out, Encoder header) {
+      header.number(out.align(Integer.BYTES)).fixed(stores);
+      for (IntBuffer set : sets.keySet()) {
+        out.addInt(set.limit());
+        Arrays.stream(set.array(), 0, set.limit()).forEach(out::addInt);
+      }
+      header.ints(some.stream().mapToInt(Integer::intValue).toArray());
+      header.ints(staged.stream().mapToInt(Integer::intValue).toArray());
+      return Codebook.write(members, size, false, scratch, out, header);
+    }
+  }
+}
