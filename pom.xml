@@ -313,7 +313,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- The formatter, Error Prone and NullAway. They run unless -Dquick is given. -->
+    <!-- The formatter, Error Prone, NullAway and the ban on other clocks. They run unless -Dquick is given. -->
     <profile>
       <id>checks</id>
       <activation>
@@ -369,6 +369,39 @@
             <artifactId>spotless-maven-plugin</artifactId>
             <executions>
               <execution>
+                <goals>
+                  <goal>check</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <groupId>de.thetaphi</groupId>
+            <artifactId>forbiddenapis</artifactId>
+            <version>3.11</version>
+            <configuration>
+              <signatures>
+                @defaultMessage Use dev.hindsight.core.Time, or a Clock that is passed in.
+                java.lang.System#nanoTime()
+                java.lang.System#currentTimeMillis()
+                java.lang.management.ThreadMXBean#getCurrentThreadCpuTime()
+                java.lang.management.ThreadMXBean#getThreadCpuTime(long)
+                java.time.Clock
+                java.time.InstantSource#system()
+                java.time.Instant#now()
+                java.time.LocalDate#now(**)
+                java.time.LocalDateTime#now(**)
+                java.time.OffsetDateTime#now(**)
+                java.time.ZonedDateTime#now(**)
+              </signatures>
+              <excludes>
+                <exclude>**/core/SystemClock.class</exclude>
+                <exclude>**/RealTime.class</exclude>
+              </excludes>
+            </configuration>
+            <executions>
+              <execution>
+                <phase>process-classes</phase>
                 <goals>
                   <goal>check</goal>
                 </goals>

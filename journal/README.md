@@ -1,7 +1,7 @@
 # Design journal
 
 One file for each key decision: the problem, the options with their numbers, and what went wrong. Entries describe the code of their day, and [the manual](../README.md#manual) today's.
-One that is superseded, even in part, says so at its top. Older entries use some [words that have since changed](names.md).
+One that is superseded, even in part, says so at its top. Older entries use some [words](names.md) and [class names](usual-names.md) that have since changed.
 
 [Bugs](bugs/README.md) has a file for each fault that was found after release 0.2.0.
 
@@ -149,6 +149,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [The driver's cost](driver-cost.md) | The bytes around a value are parsed once an answer, and the sample of queries grows with the graph. |
 | [A second look at copies](copies-second-look.md) | The parts of a shared scan go only by their version, and filters spare a variable predicate most tables. |
 | [Quick tests](quick-tests.md) | All modules' tests run from one queue, and one list gives them their tiers. |
+| [One clock](one-clock.md) | All code reads time through its thread's clock, which a test can make virtual. |
 | [An hour of mixed use](an-hour-of-mixed-use.md) | Every feature on small heaps, with requests cut off, killed no node and left nothing behind. |
 | [The checker's features and excuses](fault-checker-features.md) | Each feature must have served, and each excuse names its promise. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |

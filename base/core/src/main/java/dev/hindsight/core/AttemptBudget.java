@@ -11,14 +11,14 @@ public final class AttemptBudget {
   private static final long SAVED_NANOS = TimeUnit.SECONDS.toNanos(8);
 
   private final long nanosPerTry;
-  private long spentUntilNanos = System.nanoTime();
+  private long spentUntilNanos = Time.nanos();
 
   public AttemptBudget(int triesPerSecond) {
     nanosPerTry = TimeUnit.SECONDS.toNanos(1) / triesPerSecond;
   }
 
   public synchronized boolean tryTake() {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     long owedNanos = Math.max(0, spentUntilNanos - now) + nanosPerTry;
     if (owedNanos > SAVED_NANOS) {
       return false;

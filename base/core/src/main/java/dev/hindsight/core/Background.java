@@ -55,10 +55,10 @@ public final class Background {
     if (!givesWay()) {
       return () -> {};
     }
-    AtomicLong restedNanos = new AtomicLong(System.nanoTime());
+    AtomicLong restedNanos = new AtomicLong(Time.nanos());
     return () -> {
-      LockSupport.parkNanos(RESTS_PER_STEP * (System.nanoTime() - restedNanos.get()));
-      restedNanos.set(System.nanoTime());
+      LockSupport.parkNanos(RESTS_PER_STEP * (Time.nanos() - restedNanos.get()));
+      restedNanos.set(Time.nanos());
     };
   }
 

@@ -3,9 +3,9 @@ package dev.hindsight.core;
 import java.time.Duration;
 
 /**
- * The process's clock for long waits, which a test can hurry so as not to sit them out. Limits on
- * how long the network, a disk or a computation may take do not go by it, since those get no
- * faster.
+ * The process's clock as long waits see it, which a test can hurry so as not to sit them out.
+ * Limits on how long the network, a disk or a computation may take do not go by it, since those get
+ * no faster.
  */
 public final class ScaledTime {
   /** Closing it brings the usual speed back. The time that was gained stays. */
@@ -24,9 +24,9 @@ public final class ScaledTime {
 
   private ScaledTime() {}
 
-  /** From an arbitrary origin, so never to be compared with {@link System#nanoTime}. */
+  /** From an arbitrary origin, so never to be compared with {@link Time#nanos}. */
   public static long nanos() {
-    long realNanos = System.nanoTime();
+    long realNanos = Time.nanos();
     return pace.at(realNanos);
   }
 
@@ -42,7 +42,7 @@ public final class ScaledTime {
   }
 
   private static void runAt(int speed) {
-    long realNanos = System.nanoTime();
+    long realNanos = Time.nanos();
     pace = new Pace(realNanos, pace.at(realNanos), speed);
   }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.wire;
 
+import dev.hindsight.core.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,7 @@ final class CoreContention {
 
   private long ranNanos;
   private long waitedNanos;
-  private long seenNanos = System.nanoTime() - LASTING_NANOS;
+  private long seenNanos = Time.nanos() - LASTING_NANOS;
 
   /** It reads a file, so it is asked seldom. */
   boolean isPresent(long now) {

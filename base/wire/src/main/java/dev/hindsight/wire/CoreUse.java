@@ -1,5 +1,6 @@
 package dev.hindsight.wire;
 
+import dev.hindsight.core.Time;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ public final class CoreUse {
   private static final int LAST = 8;
 
   private final Path proc;
-  private long readNanos = System.nanoTime() - PERIOD_NANOS;
+  private long readNanos = Time.nanos() - PERIOD_NANOS;
   private long busyTicks;
   private long allTicks;
   private double share;

@@ -1,5 +1,6 @@
 package dev.hindsight.wire;
 
+import dev.hindsight.core.Time;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,7 +14,7 @@ public class CpuAccount {
   final int number = ThreadLocalRandom.current().nextInt(1, 1 << 14);
 
   private final LongAdder usedNanos = new LongAdder();
-  private final AtomicLong paidUntilNanos = new AtomicLong(System.nanoTime() - CREDIT_NANOS);
+  private final AtomicLong paidUntilNanos = new AtomicLong(Time.nanos() - CREDIT_NANOS);
   private volatile double cores = Double.POSITIVE_INFINITY;
 
   public final long usedNanos() {
@@ -31,7 +32,7 @@ public class CpuAccount {
 
   /** Whether its work waits just now, because it is past its limit. */
   public final boolean isHeldBack() {
-    return debtNanos(System.nanoTime()) > 0;
+    return debtNanos(Time.nanos()) > 0;
   }
 
   public final void limitTo(double most) {

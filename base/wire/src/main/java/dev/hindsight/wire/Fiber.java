@@ -6,10 +6,9 @@ import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.internal.ThreadExecutorMap;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -46,8 +45,6 @@ public final class Fiber extends Continuation {
    */
   private static final long METERED_NANOS = 5_000_000;
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-
   /** Work on fewer items than this is over within about a slice. */
   private static final int MANY_ITEMS = 1 << 15;
 
@@ -64,7 +61,7 @@ public final class Fiber extends Continuation {
   private static final ClientShare UNPLACED = new ClientShare(new CpuAccount());
 
   final EventExecutor loop;
-  final long bornNanos = System.nanoTime();
+  final long bornNanos = Time.nanos();
   ClientShare share = UNPLACED;
   long usedNanos;
   long elsewhereNanos;
@@ -156,7 +153,7 @@ public final class Fiber extends Continuation {
               } finally {
                 caller.elsewhereNanos += chargedNanos();
                 if (share != caller.share) {
-                  account.charge(computingNanos(), System.nanoTime());
+                  account.charge(computingNanos(), Time.nanos());
                 }
               }
             }));
@@ -182,7 +179,7 @@ public final class Fiber extends Continuation {
   /** Sets the pace of one of many steps, which has less patience than its request has time. */
   public static void endWithin(long nanos, long patienceNanos) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      fiber.pace = new Pace(System.nanoTime(), nanos, patienceNanos, Pace.guessedNanos(nanos));
+      fiber.pace = new Pace(Time.nanos(), nanos, patienceNanos, Pace.guessedNanos(nanos));
     }
   }
 
@@ -263,7 +260,7 @@ public final class Fiber extends Continuation {
   /** Charges the calling fiber with time that other threads or nodes have computed for it. */
   public static void charge(long nanos) {
     if (nanos > 0 && getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      long now = System.nanoTime();
+      long now = Time.nanos();
       fiber.elsewhereNanos += nanos;
       fiber.share.account.charge(nanos, now);
       if (fiber.level() == RunQueue.LONG && !fiber.isOverdue(now)) {
@@ -305,8 +302,8 @@ public final class Fiber extends Continuation {
   public static boolean isCrowded() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber
         && fiber.isLong
-        && !fiber.isOverdue(System.nanoTime())
-        && RunQueue.of(fiber.loop).hasLightWork(System.nanoTime());
+        && !fiber.isOverdue(Time.nanos())
+        && RunQueue.of(fiber.loop).hasLightWork(Time.nanos());
   }
 
   /** For how long the calling fiber had computed when it last gave up its loop. */
@@ -325,7 +322,7 @@ public final class Fiber extends Continuation {
    * A clock that runs only while work is done for the calling fiber. Outside one it always runs.
    */
   public static long computingNanos() {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber
         ? fiber.usedNanos + fiber.elsewhereNanos + Math.min(now - fiber.wokenNanos, METERED_NANOS)
         : now;
@@ -339,7 +336,7 @@ public final class Fiber extends Continuation {
   /** The same, with a wait that is under way, as a clock that any code on its loop may read. */
   public static LongSupplier queueClock() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber
-        ? () -> fiber.queuedNanos + (fiber.isReady ? System.nanoTime() - fiber.readyNanos : 0)
+        ? () -> fiber.queuedNanos + (fiber.isReady ? Time.nanos() - fiber.readyNanos : 0)
         : () -> 0;
   }
 
@@ -367,7 +364,7 @@ public final class Fiber extends Continuation {
    */
   public static void maybeYield() {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
-      long now = System.nanoTime();
+      long now = Time.nanos();
       if (now - fiber.wokenNanos > RunQueue.of(fiber.loop).sliceNanos(fiber.level(), now)) {
         fiber.isLong |= fiber.usedNanos > LONG_NANOS;
         fiber.giveWay();
@@ -384,16 +381,16 @@ public final class Fiber extends Continuation {
       return work.get();
     }
     boolean givesWay =
-        fiber.level() >= RunQueue.SLOW && RunQueue.of(fiber.loop).rests(System.nanoTime());
+        fiber.level() >= RunQueue.SLOW && RunQueue.of(fiber.loop).rests(Time.nanos());
     long[] coreNanos = {0};
     CompletableFuture<T> result =
         CompletableFuture.supplyAsync(
             () -> {
-              long before = THREADS.getCurrentThreadCpuTime();
+              long before = Time.cpuNanos();
               try {
                 return work.get();
               } finally {
-                coreNanos[0] = THREADS.getCurrentThreadCpuTime() - before;
+                coreNanos[0] = Time.cpuNanos() - before;
               }
             },
             givesWay ? GIVING_WAY : ForkJoinPool.commonPool());
@@ -421,10 +418,10 @@ public final class Fiber extends Continuation {
       }
     } else {
       // A park may end early, as when the thread was woken once too often before.
-      long end = System.nanoTime() + nanos;
+      long end = Time.nanos() + nanos;
       for (long left = nanos;
           left > 0 && !Thread.currentThread().isInterrupted();
-          left = end - System.nanoTime()) {
+          left = end - Time.nanos()) {
         LockSupport.parkNanos(left);
       }
     }
@@ -471,9 +468,9 @@ public final class Fiber extends Continuation {
     RunQueue queue = RunQueue.of(loop);
     if (share == UNPLACED) {
       share = queue.common;
-      step(queue, level(), System.nanoTime());
+      step(queue, level(), Time.nanos());
     } else if (isPrompt || queue.mayRunNow(this)) {
-      step(queue, level(), System.nanoTime());
+      step(queue, level(), Time.nanos());
     } else {
       queue.add(this);
     }
@@ -487,17 +484,14 @@ public final class Fiber extends Continuation {
 
   void stepInTurn(int line) {
     isReady = false;
-    long now = System.nanoTime();
+    long now = Time.nanos();
     queuedNanos += now - readyNanos;
     step(RunQueue.of(loop), line, now);
   }
 
   private void step(RunQueue queue, int line, long fromNanos) {
     int level = level();
-    long coreBefore =
-        usedNanos > METERED_NANOS || queue.light().isCold()
-            ? THREADS.getCurrentThreadCpuTime()
-            : -1;
+    long coreBefore = usedNanos > METERED_NANOS || queue.light().isCold() ? Time.cpuNanos() : -1;
     leaveBacklog();
     wokenNanos = fromNanos;
     run();
@@ -506,11 +500,11 @@ public final class Fiber extends Continuation {
     } else if (!hasWaited && !isDone()) {
       hasWaited = queue.unfinished.add(this);
     }
-    long now = System.nanoTime();
+    long now = Time.nanos();
     long nanos =
         coreBefore < 0
             ? now - fromNanos
-            : Math.clamp(THREADS.getCurrentThreadCpuTime() - coreBefore, 0, now - fromNanos);
+            : Math.clamp(Time.cpuNanos() - coreBefore, 0, now - fromNanos);
     share.account.charge(nanos, now);
     // One pause of the process must not sink a light fiber to the bottom.
     usedNanos += usedNanos > METERED_NANOS ? nanos : Math.min(nanos, METERED_NANOS);

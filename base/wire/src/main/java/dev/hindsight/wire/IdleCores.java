@@ -1,5 +1,6 @@
 package dev.hindsight.wire;
 
+import dev.hindsight.core.Time;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.ArrayDeque;
@@ -58,10 +59,10 @@ public final class IdleCores<W> {
 
   private List<W> run() {
     W own = hire();
-    long lookedNanos = System.nanoTime();
+    long lookedNanos = Time.nanos();
     try {
       while (doPart(own)) {
-        long now = System.nanoTime();
+        long now = Time.nanos();
         if (now - lookedNanos > LOOK_NANOS) {
           lookedNanos = now;
           recruit(now);
@@ -127,7 +128,7 @@ public final class IdleCores<W> {
 
   private W help(EventExecutor loop, W worker, CpuAccount account) {
     Fiber.borrowFor(account);
-    while (RunQueue.isIdle(loop, System.nanoTime()) && doPart(worker)) {
+    while (RunQueue.isIdle(loop, Time.nanos()) && doPart(worker)) {
       Fiber.maybeYield();
     }
     helpedNanos.addAndGet(Fiber.usedNanos());

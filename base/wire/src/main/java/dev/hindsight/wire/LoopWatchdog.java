@@ -2,6 +2,7 @@ package dev.hindsight.wire;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Time;
 import io.netty.util.concurrent.EventExecutor;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
@@ -66,7 +67,7 @@ public final class LoopWatchdog {
 
   /** Returns false once the loop has ended. */
   private boolean look() {
-    long coreNanos = THREADS.getThreadCpuTime(thread.threadId());
+    long coreNanos = Time.clock().cpuNanos(thread);
     long before = heldNanos;
     if (turned) {
       heldNanos = 0;

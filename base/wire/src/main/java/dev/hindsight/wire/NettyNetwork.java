@@ -1,6 +1,7 @@
 package dev.hindsight.wire;
 
 import dev.hindsight.core.Release;
+import dev.hindsight.core.Time;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -117,12 +118,12 @@ public final class NettyNetwork implements Network, AutoCloseable {
   @Override
   public boolean isSilent(String node) {
     Long until = silentUntilNanos.get(node);
-    return until != null && System.nanoTime() - until < 0;
+    return until != null && Time.nanos() - until < 0;
   }
 
   /** Hears that a loop finds a node silent, as it will at each tick while that lasts. */
   void foundSilent(String node) {
-    silentUntilNanos.put(node, System.nanoTime() + 2 * PeerTable.TICK_MILLIS * 1_000_000);
+    silentUntilNanos.put(node, Time.nanos() + 2 * PeerTable.TICK_MILLIS * 1_000_000);
   }
 
   /** Says how far away each node is. See {@link #distance}. */
@@ -176,7 +177,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
     long deadlineNanos =
-        System.nanoTime() + Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS) * 1_000_000;
+        Time.nanos() + Math.clamp(timeoutMillis, 0, MAX_TIMEOUT_MILLIS) * 1_000_000;
     if (!withPeer(node, apart, peer -> peer.call(service, request, deadlineNanos, reply))) {
       reply.completeExceptionally(Services.stopping(self));
     }

@@ -2,6 +2,7 @@ package dev.hindsight.wire;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class Peer {
   private int lastId;
   private @Nullable Connection connection;
   private long backOffNanos;
-  private long redialAtNanos = System.nanoTime();
+  private long redialAtNanos = Time.nanos();
   private String lastFailure = "";
   private boolean wasSilent;
 
@@ -77,7 +78,7 @@ final class Peer {
   }
 
   private @Nullable Connection dial() {
-    if (System.nanoTime() - redialAtNanos < 0) {
+    if (Time.nanos() - redialAtNanos < 0) {
       return null;
     }
     NettyNetwork network = board.network();
@@ -110,7 +111,7 @@ final class Peer {
         closed.wasGreeted()
             ? 0
             : Math.clamp(2 * backOffNanos, FIRST_BACK_OFF_NANOS, LAST_BACK_OFF_NANOS);
-    redialAtNanos = System.nanoTime() + backOffNanos;
+    redialAtNanos = Time.nanos() + backOffNanos;
     fail(List.copyOf(calls.values()), reason);
   }
 
@@ -119,7 +120,7 @@ final class Peer {
     if (connection != null && !connection.address().equals(board.network().addressOf(name))) {
       connection.close("its address changed");
     }
-    redialAtNanos = System.nanoTime();
+    redialAtNanos = Time.nanos();
   }
 
   void close() {

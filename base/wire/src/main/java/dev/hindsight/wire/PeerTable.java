@@ -1,5 +1,6 @@
 package dev.hindsight.wire;
 
+import dev.hindsight.core.Time;
 import io.netty.channel.EventLoop;
 import java.util.HashMap;
 import java.util.List;
@@ -67,12 +68,12 @@ final class PeerTable {
       sweep.cancel(false);
     }
     sweepAtNanos = latestNanos;
-    sweep = loop.schedule(this::sweep, latestNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    sweep = loop.schedule(this::sweep, latestNanos - Time.nanos(), TimeUnit.NANOSECONDS);
   }
 
   private void sweep() {
     sweep = null;
-    long nowNanos = System.nanoTime();
+    long nowNanos = Time.nanos();
     peers().forEach(peer -> peer.sweep(nowNanos));
   }
 

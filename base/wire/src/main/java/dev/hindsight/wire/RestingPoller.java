@@ -1,5 +1,6 @@
 package dev.hindsight.wire;
 
+import dev.hindsight.core.Time;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
@@ -20,7 +21,7 @@ public final class RestingPoller implements IoHandler {
   private static final FastThreadLocal<RestingPoller> OWN = new FastThreadLocal<>();
 
   private final IoHandler poller;
-  private long restUntilNanos = System.nanoTime();
+  private long restUntilNanos = Time.nanos();
   private long alertUntilNanos = restUntilNanos;
   private volatile @Nullable Thread resting;
 
@@ -28,10 +29,7 @@ public final class RestingPoller implements IoHandler {
     this.poller = poller;
   }
 
-  /**
-   * Says that the caller's loop need not hear from clients before a time of {@link
-   * System#nanoTime}.
-   */
+  /** Says that the caller's loop need not hear from clients before a time of {@link Time#nanos}. */
   public static void restUntil(long nanos) {
     RestingPoller own = OWN.getIfExists();
     if (own != null) {
@@ -43,17 +41,17 @@ public final class RestingPoller implements IoHandler {
   static void stayAlert() {
     RestingPoller own = OWN.getIfExists();
     if (own != null) {
-      own.alertUntilNanos = System.nanoTime() + ALERT_NANOS;
+      own.alertUntilNanos = Time.nanos() + ALERT_NANOS;
     }
   }
 
   @Override
   public int run(IoHandlerContext context) {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     if (restUntilNanos - now > 0 && now - alertUntilNanos >= 0) {
       // Set first, so that a task which the next line misses ends the rest.
       resting = Thread.currentThread();
-      for (; context.canBlock() && restUntilNanos - now > 0; now = System.nanoTime()) {
+      for (; context.canBlock() && restUntilNanos - now > 0; now = Time.nanos()) {
         LockSupport.parkNanos(Math.min(restUntilNanos - now, context.delayNanos(now)));
       }
       resting = null;

@@ -2,6 +2,7 @@ package dev.hindsight.wire;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.core.Time;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.util.ArrayDeque;
@@ -113,7 +114,7 @@ public final class RunQueue {
 
   private boolean starved;
   private long spentNanos;
-  private long ranUntilNanos = System.nanoTime();
+  private long ranUntilNanos = Time.nanos();
 
   /** Its turns are short for so much more work. */
   private long listeningNanos;
@@ -254,7 +255,7 @@ public final class RunQueue {
     ClientShare share = fiber.share;
     fiber.leaveBacklog();
     fiber.isReady = true;
-    fiber.readyNanos = System.nanoTime();
+    fiber.readyNanos = Time.nanos();
     int level = fiber.isOverdue(fiber.readyNanos) ? OVERDUE : fiber.level();
     if (fiber.queuedNanos == 0) {
       fiber.endedBefore = share.light.ended;
@@ -353,7 +354,7 @@ public final class RunQueue {
 
   /** Lower levels get one slice between two looks at the sockets, or more if they are owed it. */
   private void drain() {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     long owedNanos = starved ? Math.min(start - drainedNanos, LONGEST_TURN_NANOS) : 0;
     starved = false;
     try {
@@ -372,7 +373,7 @@ public final class RunQueue {
     } finally {
       drainDue = false;
       spentNanos = 0;
-      long now = System.nanoTime();
+      long now = Time.nanos();
       drainedNanos = now;
       if (nextLevel(now) >= 0) {
         drainSoon();
@@ -409,7 +410,7 @@ public final class RunQueue {
     ClientShare share = turns.get(level).remove();
     long debtNanos =
         share.account.cores() < Double.POSITIVE_INFINITY
-            ? share.account.debtNanos(System.nanoTime())
+            ? share.account.debtNanos(Time.nanos())
             : 0;
     if (debtNanos > 0) {
       suspend(share, level, debtNanos);

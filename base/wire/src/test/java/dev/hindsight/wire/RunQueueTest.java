@@ -5,10 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.netty.channel.EventLoopGroup;
+import dev.hindsight.core.Time;
 import io.netty.util.concurrent.EventExecutor;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -30,30 +28,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RunQueueTest {
   private static final long MILLI = 1_000_000;
 
-  private final EventLoopGroup own = Loops.create("queue", 1);
+  private final VirtualLoop own = new VirtualLoop();
 
   @AfterEach
   void stop() {
-    own.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
-  }
-
-  private static void spin(long nanos) {
-    long until = System.nanoTime() + nanos;
-    while (System.nanoTime() < until) {
-      Thread.onSpinWait();
-    }
+    own.close();
   }
 
   /** Starts long fibers of one share, which count their slices until they are told to stop. */
   private void compute(ClientShare share, int fibers, AtomicInteger slices, BooleanSupplier going) {
     for (int i = 0; i < fibers; i++) {
       Fiber.start(
-          own.next(),
+          own,
           () -> {
             Fiber.join(share);
             while (going.getAsBoolean()) {
               Fiber.becomeLong();
-              spin(MILLI / 5);
+              own.compute(MILLI / 5);
               slices.incrementAndGet();
             }
             return slices;
@@ -90,13 +81,13 @@ class RunQueueTest {
           compute(share, 10, others, () -> hastened.get() < 200);
           var _ =
               Fiber.start(
-                  own.next(),
+                  own,
                   () -> {
                     Fiber.join(share);
                     Runnable relax = Fiber.hasten();
                     while (hastened.incrementAndGet() < 200) {
                       Fiber.becomeLong();
-                      spin(MILLI / 5);
+                      own.compute(MILLI / 5);
                     }
                     relax.run();
                     return true;
@@ -116,7 +107,7 @@ class RunQueueTest {
     ClientShare share = new ClientShare(new CpuAccount());
     int passed =
         Fiber.start(
-                own.next(),
+                own,
                 () -> {
                   Fiber.join(share);
                   Fiber.endWithin(2400 * MILLI);
@@ -126,7 +117,7 @@ class RunQueueTest {
                   compute(share, 10, others, () -> overdue.get() < 50);
                   while (overdue.incrementAndGet() < 50) {
                     Fiber.becomeLong();
-                    spin(MILLI / 5);
+                    own.compute(MILLI / 5);
                   }
                   return others.get();
                 })
@@ -137,16 +128,16 @@ class RunQueueTest {
 
   @Test
   void aClientWithALimitGetsNoMoreThanThat() {
-    CpuAccount account = new CpuAccount();
+    CpuAccount account = own.submit(CpuAccount::new).syncUninterruptibly().getNow();
     account.limitTo(0.1);
     AtomicInteger slices = new AtomicInteger();
-    long start = System.nanoTime();
+    long start = own.ticker().nanoTime();
     compute(new ClientShare(account), 3, slices, () -> account.usedNanos() < 100 * MILLI);
     while (account.usedNanos() < 100 * MILLI) {
       LockSupport.parkNanos(MILLI);
     }
     // It starts with a quarter of a second's credit, and its last slice is not yet paid for.
-    assertTrue(System.nanoTime() - start > 500 * MILLI);
+    assertTrue(own.ticker().nanoTime() - start > 500 * MILLI);
   }
 
   @ParameterizedTest
@@ -155,8 +146,8 @@ class RunQueueTest {
       boolean contended, int lightPercent, double expected) {
     Callable<Double> share =
         () -> {
-          RunQueue queue = RunQueue.start(own.next(), _ -> contended);
-          long now = System.nanoTime();
+          RunQueue queue = RunQueue.start(own, _ -> contended);
+          long now = Time.nanos();
           for (int step = 0; step < 2000; step++, now += MILLI) {
             queue.ran(0, 0, false, now, now + lightPercent * MILLI / 100);
           }
@@ -169,8 +160,8 @@ class RunQueueTest {
   void aRestingFiberGoesOnThoughNothingElseWakesItsLoop() throws Exception {
     Runnable crowd =
         () -> {
-          RunQueue queue = RunQueue.start(own.next(), _ -> true);
-          long now = System.nanoTime();
+          RunQueue queue = RunQueue.start(own, _ -> true);
+          long now = Time.nanos();
           queue.ran(0, 0, false, now, now + 1000 * MILLI);
         };
     own.submit(crowd).sync();
@@ -181,7 +172,7 @@ class RunQueueTest {
           Fiber.pass();
           return Fiber.queuedNanos();
         };
-    assertTrue(Fiber.start(own.next(), rests).get(20, TimeUnit.SECONDS) > 0);
+    assertTrue(Fiber.start(own, rests).get(20, TimeUnit.SECONDS) > 0);
   }
 
   @Test
@@ -194,13 +185,13 @@ class RunQueueTest {
           for (int i = 0; i < 101; i++) {
             ClientShare share = i == 0 ? polite : flood;
             Fiber.start(
-                own.next(),
+                own,
                 () -> {
                   Fiber.join(share);
                   return Fiber.await(Fiber.soon(snapshot));
                 });
           }
-          RunQueue queue = RunQueue.of(own.next());
+          RunQueue queue = RunQueue.of(own);
           return List.of(queue.light().aheadOf(flood), queue.light().aheadOf(polite));
         };
     assertEquals(List.of(101, 2), own.submit(ahead).syncUninterruptibly().getNow());
@@ -217,13 +208,13 @@ class RunQueueTest {
             () -> {
               for (int i = 0; i < fibers; i++) {
                 Fiber.start(
-                    own.next(),
+                    own,
                     () -> {
                       Fiber.join(share);
                       return Fiber.await(Fiber.soon(snapshot));
                     });
               }
-              return RunQueue.of(own.next()).light().nanos(System.nanoTime() + 1000 * MILLI);
+              return RunQueue.of(own).light().nanos(Time.nanos() + 1000 * MILLI);
             };
     assertEquals(0, own.submit(backlogAfter.apply(40)).syncUninterruptibly().getNow());
     assertTrue(own.submit(backlogAfter.apply(960)).syncUninterruptibly().getNow() >= 250 * MILLI);
@@ -249,7 +240,7 @@ class RunQueueTest {
         () -> {
           for (int i = 0; i < 100; i++) {
             Fiber.start(
-                own.next(),
+                own,
                 () -> {
                   Fiber.join(flood);
                   Fiber.charge(2 * MILLI);
@@ -257,8 +248,8 @@ class RunQueueTest {
                   return flood;
                 });
           }
-          RunQueue queue = RunQueue.of(own.next());
-          long later = System.nanoTime() + 5000 * MILLI;
+          RunQueue queue = RunQueue.of(own);
+          long later = Time.nanos() + 5000 * MILLI;
           return List.of(
               queue.light().waitNanos(flood, later), queue.light().waitNanos(polite, later));
         };
@@ -283,11 +274,11 @@ class RunQueueTest {
     Callable<Long> wait =
         () -> {
           CompletableFuture<Boolean> stalled = new CompletableFuture<>();
-          Fiber.start(own.next(), queuesAfter.apply(stalled));
-          Fiber.start(own.next(), queuesAfter.apply(CompletableFuture.completedFuture(true)));
-          Fiber.sleepNanos(300 * MILLI);
+          Fiber.start(own, queuesAfter.apply(stalled));
+          Fiber.start(own, queuesAfter.apply(CompletableFuture.completedFuture(true)));
+          own.stall(300 * MILLI);
           stalled.complete(true);
-          return RunQueue.of(own.next()).light().waitNanos(share, System.nanoTime());
+          return RunQueue.of(own).light().waitNanos(share, Time.nanos());
         };
     assertTrue(own.submit(wait).syncUninterruptibly().getNow() >= 300 * MILLI);
   }
@@ -295,31 +286,34 @@ class RunQueueTest {
   @Test
   void fibersThatHaveWaitedForLongGetAsMuchTimeAsTheLoopsOtherWork() {
     ClientShare share = new ClientShare(new CpuAccount());
-    long[] gapEnd = {System.nanoTime()};
+    long[] gapEnd = {own.ticker().initialNanoTime()};
     List<Long> turns = new ArrayList<>();
     CompletableFuture<Boolean> other = new CompletableFuture<>();
     Runnable otherWork =
         () -> {
           if (turns.size() < 20) {
-            turns.add(System.nanoTime() - gapEnd[0]);
-            Fiber.sleepNanos(50 * MILLI);
-            gapEnd[0] = System.nanoTime();
+            turns.add(Time.nanos() - gapEnd[0]);
+            own.stall(50 * MILLI);
+            gapEnd[0] = Time.nanos();
           } else {
             other.complete(true);
           }
         };
-    for (int i = 0; i < 2000; i++) {
-      Fiber.start(
-          own.next(),
-          () -> {
-            Fiber.join(share);
-            Fiber.charge(2 * MILLI);
-            Fiber.queueUp();
-            LockSupport.parkNanos(other.isDone() ? 0 : MILLI);
-            return true;
-          });
-    }
-    var _ = own.scheduleWithFixedDelay(otherWork, 0, 1, TimeUnit.NANOSECONDS);
+    own.execute(
+        () -> {
+          for (int i = 0; i < 2000; i++) {
+            Fiber.start(
+                own,
+                () -> {
+                  Fiber.join(share);
+                  Fiber.charge(2 * MILLI);
+                  Fiber.queueUp();
+                  own.stall(other.isDone() ? 0 : MILLI);
+                  return true;
+                });
+          }
+          var _ = own.scheduleWithFixedDelay(otherWork, 0, 1, TimeUnit.NANOSECONDS);
+        });
     other.join();
     assertTrue(turns.stream().filter(nanos -> nanos >= 25 * MILLI).count() >= 4, turns.toString());
   }
@@ -368,12 +362,12 @@ class RunQueueTest {
     List<Boolean> spent =
         Fiber.await(
             Fiber.start(
-                own.next(),
+                own,
                 () ->
                     LongStream.of(0, 1, 2, 3, 4, 6)
                         .mapToObj(
                             millis -> {
-                              RunQueue queue = RunQueue.of(own.next());
+                              RunQueue queue = RunQueue.of(own);
                               queue.ran(0, 0, false, millis * MILLI, (millis + 1) * MILLI);
                               return !queue.mayRunNow(requireNonNull(Fiber.current()));
                             })
@@ -383,39 +377,25 @@ class RunQueueTest {
 
   @Test
   void timeWithoutACoreDoesNotMakeAFiberLong() {
-    assertFalse(isLongAfter(() -> LockSupport.parkNanos(1_000_000), 700));
+    assertFalse(isLongAfter(() -> own.stall(MILLI), 700));
   }
 
   @Test
   void computingMakesAFiberLong() {
-    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-    Runnable millisecond =
-        () -> {
-          long until = threads.getCurrentThreadCpuTime() + 1_000_000;
-          while (threads.getCurrentThreadCpuTime() < until) {
-            Thread.onSpinWait();
-          }
-        };
-
-    assertTrue(isLongAfter(millisecond, 600));
+    assertTrue(isLongAfter(() -> own.compute(MILLI), 600));
   }
 
-  private static boolean isLongAfter(Runnable step, int steps) {
-    EventLoopGroup loops = Loops.create("turns", 1);
-    try {
-      return Fiber.await(
-          Fiber.start(
-              loops.next(),
-              () -> {
-                for (int i = 0; i < steps; i++) {
-                  step.run();
-                  Fiber.maybeYield();
-                }
-                return Fiber.isLong();
-              }));
-    } finally {
-      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
-    }
+  private boolean isLongAfter(Runnable step, int steps) {
+    return Fiber.await(
+        Fiber.start(
+            own,
+            () -> {
+              for (int i = 0; i < steps; i++) {
+                step.run();
+                Fiber.maybeYield();
+              }
+              return Fiber.isLong();
+            }));
   }
 
   @Test
@@ -426,20 +406,20 @@ class RunQueueTest {
         () -> {
           for (int i = 0; i < 1000; i++) {
             Fiber.start(
-                own.next(),
+                own,
                 () -> {
                   Fiber.pass();
-                  spin(MILLI / 5);
+                  own.compute(MILLI / 5);
                   return small.incrementAndGet();
                 });
           }
           Fiber.start(
-              own.next(),
+              own,
               () -> {
                 Fiber.charge(50 * MILLI);
                 for (int slice = 0; slice < 10; slice++) {
                   Fiber.queueUp();
-                  spin(MILLI / 5);
+                  own.compute(MILLI / 5);
                 }
                 return smallBefore.complete(small.get());
               });
@@ -447,39 +427,31 @@ class RunQueueTest {
     assertTrue(smallBefore.join() <= 200, smallBefore.join() + " went first");
   }
 
-  private static void assertOvertakesACrowd(Function<EventExecutor, Consumer<Runnable>> rival) {
-    EventLoopGroup loops = Loops.create("turns", 1);
-    try {
-      EventExecutor loop = loops.next();
-      Consumer<Runnable> timer = rival.apply(loop);
-      CompletableFuture<Boolean> signal = new CompletableFuture<>();
-      List<Integer> order = new ArrayList<>();
-      List<CompletableFuture<Boolean>> crowd = new ArrayList<>();
-      for (int i = 0; i < 50; i++) {
-        crowd.add(
-            Fiber.start(
-                loop,
-                () -> {
-                  Fiber.await(signal);
-                  // Each spends a turn by itself. Shorter ones add up only with no gap between.
-                  long until = System.nanoTime() + 5_000_000;
-                  while (System.nanoTime() < until) {
-                    LockSupport.parkNanos(100_000);
-                  }
-                  return order.add(1);
-                }));
-      }
-      loop.execute(
-          () -> {
-            signal.complete(true);
-            timer.accept(() -> order.add(0));
-          });
-      crowd.forEach(CompletableFuture::join);
-
-      int before = Fiber.await(Fiber.start(loop, () -> order.indexOf(0)));
-      assertTrue(before >= 0 && before < 5, before + " fibers ran before the timer");
-    } finally {
-      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  private void assertOvertakesACrowd(Function<EventExecutor, Consumer<Runnable>> rival) {
+    EventExecutor loop = own;
+    Consumer<Runnable> timer = rival.apply(loop);
+    CompletableFuture<Boolean> signal = new CompletableFuture<>();
+    List<Integer> order = new ArrayList<>();
+    List<CompletableFuture<Boolean>> crowd = new ArrayList<>();
+    for (int i = 0; i < 50; i++) {
+      crowd.add(
+          Fiber.start(
+              loop,
+              () -> {
+                Fiber.await(signal);
+                // Each spends a turn by itself. Shorter ones add up only with no gap between.
+                own.stall(5 * MILLI);
+                return order.add(1);
+              }));
     }
+    loop.execute(
+        () -> {
+          signal.complete(true);
+          timer.accept(() -> order.add(0));
+        });
+    crowd.forEach(CompletableFuture::join);
+
+    int before = Fiber.await(Fiber.start(loop, () -> order.indexOf(0)));
+    assertTrue(before >= 0 && before < 5, before + " fibers ran before the timer");
   }
 }

@@ -3,6 +3,7 @@ package dev.hindsight.learning;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.ClassHistory;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.plan.Choices;
@@ -73,7 +74,7 @@ final class BestPlanSearch {
     }
     this.laboratory = laboratory;
     this.selector = selector;
-    endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
+    endNanos = Time.nanos() + TimeUnit.SECONDS.toNanos(seconds);
     remaining =
         shapes.stream()
             .flatMap(shape -> shape.knownClasses.values().stream())
@@ -95,7 +96,7 @@ final class BestPlanSearch {
 
   private CompletableFuture<Boolean> work() {
     Subject subject = remaining.poll();
-    if (subject == null || System.nanoTime() - endNanos > 0) {
+    if (subject == null || Time.nanos() - endNanos > 0) {
       return CompletableFuture.completedFuture(true);
     }
     KnownClass knownClass = subject.knownClass();

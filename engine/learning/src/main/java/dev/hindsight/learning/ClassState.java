@@ -1,5 +1,6 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.ClassHistory;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.query.plan.Choices;
@@ -60,7 +61,7 @@ final class ClassState {
   double lastSearchMicros;
 
   /** Since when a search has been due here, and no other gateway has been heard to make it. */
-  long silentSinceNanos = System.nanoTime();
+  long silentSinceNanos = Time.nanos();
 
   /** Takes the last trial's figures for a plan that is now in use, to save running it again. */
   void remeasure(String plan) {

@@ -3,6 +3,7 @@ package dev.hindsight.learning;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.Changes;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.query.run.PreparedPlan;
@@ -91,7 +92,6 @@ final class Decisions {
   Decision next(String shape, long key, String plan, byte[] choices, double micros, String reason) {
     Decision last = current(shape, key);
     long number = last == null ? 1 : last.number() + 1;
-    return new Decision(
-        shape, key, number, plan, choices, micros, System.currentTimeMillis(), reason);
+    return new Decision(shape, key, number, plan, choices, micros, Time.epochMillis(), reason);
   }
 }

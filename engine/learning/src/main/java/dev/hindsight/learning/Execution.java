@@ -2,6 +2,7 @@ package dev.hindsight.learning;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
@@ -52,7 +53,7 @@ final class Execution {
 
   /** The last attempt, with the work of all. */
   RunStats run(ResultSink sink) {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     Work spent = Work.NONE;
     while (true) {
       RunStats run = attempt(sink);
@@ -61,7 +62,7 @@ final class Execution {
       // An analysis counts steps out of their planned places too, which would mislead history.
       RunStats recorded = sink.clock() == null ? run : run.withoutCounts();
       if (run.finished()) {
-        finished(recorded, spent.micros(), System.nanoTime() - start);
+        finished(recorded, spent.micros(), Time.nanos() - start);
         return run.withWork(spent);
       }
       report(RunTotals.whole(Sample.Kind.FAILURE, knownClass, plan(), query, recorded, 0), 0, null);

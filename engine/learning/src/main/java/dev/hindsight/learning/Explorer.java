@@ -1,12 +1,11 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.wire.Fiber;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -25,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * next to nothing.
  */
 final class Explorer {
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final double SHARE_OF_WORK = 0.02;
   private static final double SHARE_OF_SAVINGS = 0.02;
   private static final double MOST_SAVINGS_COUNTED = 3;
@@ -83,7 +81,7 @@ final class Explorer {
 
   /** The CPU time that the calling thread has used. */
   static double threadMicros() {
-    return THREADS.getCurrentThreadCpuTime() / 1e3;
+    return Time.cpuNanos() / 1e3;
   }
 
   void onTraffic(KnownClass knownClass, double micros, long nowNanos) {
@@ -103,7 +101,7 @@ final class Explorer {
     if (running >= width || purseMicros <= 0) {
       return;
     }
-    long start = System.nanoTime();
+    long start = Time.nanos();
     waiting.forEach(turns::catchUp);
     waiting.removeIf(knownClass -> !isDue(knownClass));
     do {
@@ -117,7 +115,7 @@ final class Explorer {
       }
       waiting.remove(knownClass);
       search(knownClass);
-    } while (running < width && purseMicros > 0 && System.nanoTime() - start < MAX_TURN_NANOS);
+    } while (running < width && purseMicros > 0 && Time.nanos() - start < MAX_TURN_NANOS);
   }
 
   private void deposit(double micros) {

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.operators.StepClock;
@@ -75,7 +76,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   private final ThreadLocal<SampleBuffer> recorder = ThreadLocal.withInitial(this::newRecorder);
 
   private final Decisions decisions = new Decisions();
-  private final KnownShapes shapes = new KnownShapes(decisions, System::nanoTime);
+  private final KnownShapes shapes = new KnownShapes(decisions, Time::nanos);
   private final QueryEngine engine;
   private final LogClient log;
   private final Selector selector;
@@ -109,8 +110,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
             gateways.size() / GATEWAYS_PER_TICK, LEAST_TICKS_PER_EXCHANGE, MOST_TICKS_PER_EXCHANGE);
     peers = new PeerBroadcast(network, gateways);
     guard =
-        new RegressionGuard(
-            peers, shapes::find, decisions, selector, laboratory, log, System::nanoTime);
+        new RegressionGuard(peers, shapes::find, decisions, selector, laboratory, log, Time::nanos);
     turns = new SearchOrder(peers);
     explorer = new Explorer(laboratory, selector, guard, turns);
     intake = new SampleIntake(log, decisions, explorer, guard, new RestartGuard(laboratory));
@@ -207,12 +207,12 @@ public final class Learner implements QueryRunner, AutoCloseable {
     PreparedPlan plan = new PreparedPlan(blocks, choices);
     Selection selection = Selection.ofBaseline(query.catalog(), plan, WITHIN_RIGHTS, 0);
     Trial.Run actual = null;
-    StepClock clock = new StepClock(System::nanoTime);
+    StepClock clock = new StepClock(Time::nanos);
     if (analyze) {
-      long start = System.nanoTime();
+      long start = Time.nanos();
       RunStats stats =
           runBaseline(query.on(ServingCopy.NONE), selection, ResultSink.discarding(clock));
-      actual = new Trial.Run(stats, System.nanoTime() - start);
+      actual = new Trial.Run(stats, Time.nanos() - start);
     }
     Map<String, Object> report =
         Reports.explanation(knownClass, selection, plan, PlanSource.BASELINE, actual);
@@ -229,14 +229,14 @@ public final class Learner implements QueryRunner, AutoCloseable {
     PreparedPlan plan = selection.plan();
     PlanSource source = selection.source();
     Trial.Run actual = null;
-    StepClock clock = new StepClock(System::nanoTime);
+    StepClock clock = new StepClock(Time::nanos);
     if (analyze) {
-      long start = System.nanoTime();
+      long start = Time.nanos();
       Execution execution =
           new Execution(engine, selector, recorder.get(), knownClass, selection, query);
       ResultSink sink = ResultSink.discarding(clock);
       RunStats stats = plain ? runBaseline(query, selection, sink) : execution.run(sink);
-      actual = new Trial.Run(stats, System.nanoTime() - start);
+      actual = new Trial.Run(stats, Time.nanos() - start);
       plan = execution.plan();
       source = execution.source();
     }
@@ -265,7 +265,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
 
   /** One shape's traffic, classes, plans, evidence and changes of plan. */
   public Map<String, Object> shape(String id) {
-    return ask(() -> Reports.shape(known(id), decisions, System.nanoTime()));
+    return ask(() -> Reports.shape(known(id), decisions, Time.nanos()));
   }
 
   /**
@@ -320,7 +320,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
   @Override
   public void close() {
     if (!thread.isShutdown()) {
-      thread.execute(() -> log.exchange(System.nanoTime()));
+      thread.execute(() -> log.exchange(Time.nanos()));
     }
     thread.close();
     planning.shutdown();
@@ -388,7 +388,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
         () -> {
           PeerBroadcast.News news = peers.hear(message);
           news.decisions().forEach(guard::hearFromGateway);
-          news.searches().forEach(search -> turns.hear(search, System.nanoTime()));
+          news.searches().forEach(search -> turns.hear(search, Time.nanos()));
           return new byte[0];
         },
         thread);
@@ -401,7 +401,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
       explorer.advance();
       peers.flush();
       if (ticks % ticksPerExchange == 0 && !log.isSettled()) {
-        log.exchange(System.nanoTime());
+        log.exchange(Time.nanos());
       }
       metrics = measure();
     } catch (RuntimeException failure) {
@@ -418,7 +418,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
         intake.takePassing(each.takePassing());
       }
     }
-    intake.take(observations, System.nanoTime());
+    intake.take(observations, Time.nanos());
   }
 
   private Map<String, Number> measure() {

@@ -1,5 +1,6 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.Runs;
 import dev.hindsight.learning.history.Sample;
@@ -94,7 +95,7 @@ final class SampleIntake {
     classState.queries += runs.count();
     classState.queriesOfThisPlan += runs.count();
     classState.lease.count(runs.logWork());
-    knownClass.shape.traffic.add(System.currentTimeMillis(), runs, selection.isLearned());
+    knownClass.shape.traffic.add(Time.epochMillis(), runs, selection.isLearned());
     boolean showsPlansWork = current && !seen.detoured();
     String plan = showsPlansWork ? selection.plan().id() : "";
     if (knownClass.shape.isReplayable) {
@@ -148,7 +149,7 @@ final class SampleIntake {
               plan,
               new byte[0],
               0,
-              System.currentTimeMillis(),
+              Time.epochMillis(),
               selection.reason()));
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
@@ -172,7 +173,7 @@ final class Trial {
 
   /** Runs a query as a user's would run, with its restarts, for so much work in all. */
   private Run serve(Bout bout, double cutOffMicros) {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     Selection selection = bout.selection();
     Replanner replanner =
         new Replanner(
@@ -192,7 +193,7 @@ final class Trial {
       RunStats stats = run(bout.knownClass(), replanner.plan(), bout.recent(), budget).stats();
       spent = spent.plus(stats.work());
       if (stats.finished() || !replanner.restart()) {
-        return new Run(stats.withWork(spent), System.nanoTime() - start);
+        return new Run(stats.withWork(spent), Time.nanos() - start);
       }
     }
   }
@@ -205,7 +206,7 @@ final class Trial {
       double cutOffMicros,
       long leastNanos) {
     double leftMicros = budgetMicros - spentMicros;
-    long start = System.nanoTime();
+    long start = Time.nanos();
     return run(
         owner,
         plan,
@@ -214,7 +215,7 @@ final class Trial {
             Math.min(cutOffMicros, leftMicros),
             leftMicros,
             soFar ->
-                System.nanoTime() - start < leastNanos && soFar.work().micros() < leftMicros
+                Time.nanos() - start < leastNanos && soFar.work().micros() < leftMicros
                     ? soFar.work().micros() + LEAST_CUT_OFF_MICROS
                     : 0));
   }
@@ -222,9 +223,9 @@ final class Trial {
   private Run run(KnownClass owner, PreparedPlan plan, QuerySample.Recent recent, Budget budget) {
     Query query = inPlace(owner, recent.query().replay(snapshot, deadline));
     owner.replaying = query;
-    long start = System.nanoTime();
+    long start = Time.nanos();
     RunStats stats = engine.run(query, plan, budget, ResultSink.DISCARD);
-    Run run = new Run(stats, System.nanoTime() - start);
+    Run run = new Run(stats, Time.nanos() - start);
     spentMicros += run.micros();
     samples.add(RunTotals.whole(Sample.Kind.TRIAL, owner, plan, query, stats, run.nanos()));
     if (stats.finished() && !stats.detoured()) {

@@ -2,6 +2,7 @@ package dev.hindsight.operators;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import java.util.concurrent.TimeUnit;
 
 /** When a run must stop. Any thread may cancel it. */
@@ -15,8 +16,7 @@ public final class Deadline {
   }
 
   public static Deadline afterMillis(long millis) {
-    return new Deadline(
-        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(Math.min(millis, 1L << 40)));
+    return new Deadline(Time.nanos() + TimeUnit.MILLISECONDS.toNanos(Math.min(millis, 1L << 40)));
   }
 
   public void cancel() {
@@ -35,7 +35,7 @@ public final class Deadline {
   }
 
   public long remainingMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(endNanos - System.nanoTime());
+    return TimeUnit.NANOSECONDS.toMillis(endNanos - Time.nanos());
   }
 
   /** Throws {@code CANCELLED} or {@code DEADLINE} if the run must stop. */
@@ -43,7 +43,7 @@ public final class Deadline {
     if (stopped) {
       throw new HindsightException(ErrorCode.CANCELLED, "the query was cancelled");
     }
-    if (System.nanoTime() - endNanos > 0) {
+    if (Time.nanos() - endNanos > 0) {
       throw new HindsightException(ErrorCode.DEADLINE, "the query ran past its deadline");
     }
   }

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Terms;
+import dev.hindsight.core.Time;
 import dev.hindsight.functions.TermValues;
 import dev.hindsight.storage.ShardView.SortedTerms;
 import java.lang.ref.WeakReference;
@@ -35,7 +36,7 @@ final class KeptValues implements MemoryAccount.Cache {
   private volatile @Nullable Kept latest;
 
   private volatile boolean full;
-  private volatile long shedNanos = System.nanoTime();
+  private volatile long shedNanos = Time.nanos();
 
   KeptValues(MemoryAccount account) {
     this.account = account;
@@ -44,7 +45,7 @@ final class KeptValues implements MemoryAccount.Cache {
 
   /** The terms are those of any view with this dictionary. */
   TermValues of(SortedTerms dictionary, Terms terms) {
-    if (full && System.nanoTime() - shedNanos > LEAST_LIFE_NANOS) {
+    if (full && Time.nanos() - shedNanos > LEAST_LIFE_NANOS) {
       shed(bytes());
     }
     Kept kept = latest;
@@ -63,7 +64,7 @@ final class KeptValues implements MemoryAccount.Cache {
   @Override
   public void shed(long wanted) {
     full = false;
-    shedNanos = System.nanoTime();
+    shedNanos = Time.nanos();
     byDictionary.invalidateAll();
     latest = null;
   }

@@ -9,6 +9,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.UnplacedDeletes;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.wire.Fiber;
@@ -42,7 +43,7 @@ public final class Pending implements Transaction, AutoCloseable {
   private long storesRead;
   private long usedBytes;
   private final MemoryAccount.Holding memory;
-  private final long beganNanos = System.nanoTime();
+  private final long beganNanos = Time.nanos();
   private long endedNanos = beganNanos;
 
   public Pending(MemoryAccount account) {
@@ -113,7 +114,7 @@ public final class Pending implements Transaction, AutoCloseable {
 
   /** Marks the end of the work that a lost attempt has wasted. */
   public void endWork() {
-    endedNanos = System.nanoTime();
+    endedNanos = Time.nanos();
   }
 
   public long workNanos() {

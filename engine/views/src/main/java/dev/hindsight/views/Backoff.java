@@ -1,5 +1,6 @@
 package dev.hindsight.views;
 
+import dev.hindsight.core.Time;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -11,15 +12,15 @@ final class Backoff {
   private static final int MOST_DOUBLINGS = 8;
 
   private int failures;
-  private volatile long endNanos = System.nanoTime();
+  private volatile long endNanos = Time.nanos();
 
   synchronized void begin() {
     if (isOver()) {
-      endNanos = System.nanoTime() + (FIRST_NANOS << Math.min(MOST_DOUBLINGS, failures++));
+      endNanos = Time.nanos() + (FIRST_NANOS << Math.min(MOST_DOUBLINGS, failures++));
     }
   }
 
   boolean isOver() {
-    return System.nanoTime() - endNanos >= 0;
+    return Time.nanos() - endNanos >= 0;
   }
 }

@@ -2,6 +2,7 @@ package dev.hindsight.views;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.core.Time;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ final class CachedPartition {
   final Partition partition;
   final long fillNanos;
   volatile long bytes;
-  volatile long readAtNanos = System.nanoTime();
+  volatile long readAtNanos = Time.nanos();
   volatile int hits;
 
   /** The last rows that it gave alone, while it has not changed, and the parameters for them. */

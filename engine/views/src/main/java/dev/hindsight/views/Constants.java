@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
+import dev.hindsight.core.Time;
 import dev.hindsight.functions.Evaluator;
 import dev.hindsight.functions.Magnitude;
 import dev.hindsight.functions.Scope;
@@ -85,7 +86,7 @@ final class Constants implements Scope {
 
   @Override
   public long nowMillis() {
-    return System.currentTimeMillis();
+    return Time.epochMillis();
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.hindsight.views;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,13 +51,13 @@ final class FiberMutex {
         && !Fiber.await(
             Fiber.soon(
                 before.copy().completeOnTimeout(false, LOOK_MILLIS, TimeUnit.MILLISECONDS)))) {
-      if (System.nanoTime() - takenAtNanos > patienceNanos) {
+      if (Time.nanos() - takenAtNanos > patienceNanos) {
         // On the loop, since a long chain of those who have left would overflow a stack.
         var _ = before.thenRunAsync(() -> own.complete(true), executor());
         return null;
       }
     }
-    takenAtNanos = System.nanoTime();
+    takenAtNanos = Time.nanos();
     Runnable relax = Fiber.hasten();
     try {
       return work.get();

@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.plan.QueryBlocks;
@@ -26,7 +27,7 @@ final class HeavyShape {
   private final Map<Integer, Backoff> rests = new ConcurrentHashMap<>();
   private final LongAdder heavyNanos = new LongAdder();
   private final AtomicInteger heavyRuns = new AtomicInteger();
-  private volatile long askedAtNanos = System.nanoTime();
+  private volatile long askedAtNanos = Time.nanos();
 
   /**
    * The rewrite is null until it is needed. It is right for queries that differ only where is said.
@@ -97,14 +98,14 @@ final class HeavyShape {
   }
 
   private State hear(Query query) {
-    askedAtNanos = System.nanoTime();
+    askedAtNanos = Time.nanos();
     State known = state;
     return fits(known, query) && (known.rewrite != null || !isProven()) ? known : revised(query);
   }
 
   /** Whether one more heavy run would give it views, if it has none. It counts as being asked. */
   boolean isNearlyProven() {
-    askedAtNanos = System.nanoTime();
+    askedAtNanos = Time.nanos();
     return heavyRuns() + 1 >= context.settings().heavyRuns();
   }
 

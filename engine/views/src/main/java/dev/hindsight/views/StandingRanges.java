@@ -1,6 +1,7 @@
 package dev.hindsight.views;
 
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +32,7 @@ final class StandingRanges {
   private long bytes;
 
   Subgroups get(List<Term> bounds, Supplier<Range> made, Merger merger) {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     Standing known = byBounds.get(bounds);
     Range range = known == null ? made.get() : known.range;
     long start = Fiber.computingNanos();

@@ -1,6 +1,7 @@
 package dev.hindsight.views;
 
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ final class View {
   private final Partitions partitions;
   private final ViewMaintenance maintenance;
   private final Fills fills;
-  private volatile long askedAtNanos = System.nanoTime();
+  private volatile long askedAtNanos = Time.nanos();
 
   /** A view for the graphs, rights and fixed constants of one query. */
   View(Definition definition, ViewContext context, RecentChanges log, Runner first) {
@@ -57,7 +58,7 @@ final class View {
 
   /** The subquery's rows at a query's version, or null if the query must find them itself. */
   @Nullable Rows rows(Runner query, List<List<Term>> keys) {
-    askedAtNanos = System.nanoTime();
+    askedAtNanos = Time.nanos();
     Fills.Filled filled = fills.complete(query, keys, fresh -> read(keys, fresh, fresh, query));
     if (filled == null) {
       return null;

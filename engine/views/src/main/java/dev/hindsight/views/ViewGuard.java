@@ -1,6 +1,7 @@
 package dev.hindsight.views;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
@@ -43,7 +44,7 @@ final class ViewGuard {
   private volatile long leftOutNanos;
   private long lostNanos;
   private volatile double leftOutMicros;
-  private volatile long dueNanos = System.nanoTime();
+  private volatile long dueNanos = Time.nanos();
   private volatile @Nullable Answer untried;
   private PlanComparison trial = PlanComparison.forRenewal();
   private double lostMicros;
@@ -65,7 +66,7 @@ final class ViewGuard {
   }
 
   boolean wantsAnswer() {
-    return untried == null && System.nanoTime() - dueNanos >= 0;
+    return untried == null && Time.nanos() - dueNanos >= 0;
   }
 
   void answered(Query query, long computingNanos) {
@@ -79,10 +80,10 @@ final class ViewGuard {
       return;
     }
     if (trial.timedPairs() == 0) {
-      dueNanos = System.nanoTime();
+      dueNanos = Time.nanos();
     }
     pair(answer, withoutViews);
-    if (System.nanoTime() - dueNanos > LONGEST_TRIAL_NANOS) {
+    if (Time.nanos() - dueNanos > LONGEST_TRIAL_NANOS) {
       trial.endEarly();
     }
     PlanComparison.Verdict verdict = trial.verdict();
@@ -98,7 +99,7 @@ final class ViewGuard {
       trial = PlanComparison.forRenewal();
       lostMicros = 0;
       lostNanos = 0;
-      dueNanos = System.nanoTime() + PAUSE_NANOS;
+      dueNanos = Time.nanos() + PAUSE_NANOS;
     }
     untried = null;
   }

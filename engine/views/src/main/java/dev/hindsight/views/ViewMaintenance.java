@@ -2,6 +2,7 @@ package dev.hindsight.views;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.wire.Fiber;
@@ -34,7 +35,7 @@ final class ViewMaintenance {
   private final Balance balance;
   private final FiberMutex fiberMutex = new FiberMutex();
   private volatile Catalog at;
-  private volatile long movedAtNanos = System.nanoTime();
+  private volatile long movedAtNanos = Time.nanos();
 
   ViewMaintenance(
       Definition definition,
@@ -93,7 +94,7 @@ final class ViewMaintenance {
 
   /** Brings it up to date if no query has for so long: its version must stay readable. */
   void keepUp(long idleNanos) {
-    if (System.nanoTime() - movedAtNanos >= idleNanos && fiberMutex.isFree()) {
+    if (Time.nanos() - movedAtNanos >= idleNanos && fiberMutex.isFree()) {
       var _ = fiberMutex.take(LEAST_PATIENCE_NANOS, () -> moveTo(log.latest()));
     }
   }
@@ -112,7 +113,7 @@ final class ViewMaintenance {
       reset();
     }
     at = target;
-    movedAtNanos = System.nanoTime();
+    movedAtNanos = Time.nanos();
     return true;
   }
 

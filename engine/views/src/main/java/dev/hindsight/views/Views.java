@@ -8,6 +8,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Doorkeeper;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Terms;
+import dev.hindsight.core.Time;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultSink;
@@ -214,7 +215,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     }
     try {
       ticks++;
-      long time = System.nanoTime();
+      long time = Time.nanos();
       now.shapes
           .values()
           .removeIf(
@@ -289,7 +290,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     if (excess <= 0) {
       return;
     }
-    long time = System.nanoTime();
+    long time = Time.nanos();
     List<Held> all = held();
     List<Candidate> candidates = new ArrayList<>();
     all.forEach(

@@ -9,6 +9,7 @@ import dev.hindsight.cli.client.TextTable;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.node.config.Settings;
 import dev.hindsight.node.config.Topology;
 import dev.hindsight.node.config.Usage;
@@ -88,13 +89,13 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private static void load(Showcase showcase, URI gateway) throws IOException {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     long loaded;
     try (Progress progress = new Progress()) {
       loaded =
           showcase.load(gateway, sent -> progress.show(() -> "Loading: %,d edges".formatted(sent)));
     }
-    System.out.printf("Loaded %,d edges in %.1f s.%n", loaded, (System.nanoTime() - start) / 1e9);
+    System.out.printf("Loaded %,d edges in %.1f s.%n", loaded, (Time.nanos() - start) / 1e9);
   }
 
   private void stream(Showcase showcase, URI gateway) throws IOException {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.node.config.ConfigJson;
 import java.io.IOException;
 import java.io.InputStream;
@@ -67,7 +68,7 @@ final class DemoDashboard {
   private static Refresh refresh(GatewayClient client, String planner) throws IOException {
     List<JsonNode> answers = new ArrayList<>();
     int fromViews = 0;
-    long start = System.nanoTime();
+    long start = Time.nanos();
     for (String panel : PANELS) {
       HttpResponse<InputStream> response =
           client.send(
@@ -79,6 +80,6 @@ final class DemoDashboard {
       }
       fromViews += response.headers().allValues("Hindsight-Served").contains("view") ? 1 : 0;
     }
-    return new Refresh(answers, (System.nanoTime() - start) / 1e6, fromViews);
+    return new Refresh(answers, (Time.nanos() - start) / 1e6, fromViews);
   }
 }

@@ -13,6 +13,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.storage.ShardChange;
@@ -403,7 +404,7 @@ final class Copy {
   /** The lagging stores that nobody works on, and that are due. The caller now does. */
   synchronized List<Integer> claimLagging() {
     List<Integer> claimed = new ArrayList<>();
-    long now = System.nanoTime();
+    long now = Time.nanos();
     lags.forEach(
         (id, lag) -> {
           if (!hasEnded() && !lag.claimed && now - lag.retryAtNanos >= 0) {
@@ -423,7 +424,7 @@ final class Copy {
     Lag lag = requireNonNull(lags.get(id));
     lag.claimed = false;
     long pauseNanos = TimeUnit.MILLISECONDS.toNanos(50L << Math.min(7, lag.failures++));
-    lag.retryAtNanos = System.nanoTime() + Math.max(leastNanos, pauseNanos);
+    lag.retryAtNanos = Time.nanos() + Math.max(leastNanos, pauseNanos);
   }
 
   /** The mask of the stores that lag. */

@@ -8,6 +8,7 @@ import dev.hindsight.compact.memory.Image;
 import dev.hindsight.compact.memory.ImageFiles;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,7 @@ final class CopyFiles {
   private final Copy copy;
   private final ReentrantReadWriteLock changing = new ReentrantReadWriteLock();
   private final AtomicLong changes = new AtomicLong();
-  private volatile long dueNanos = System.nanoTime();
+  private volatile long dueNanos = Time.nanos();
 
   // Under this object's lock.
   private @Nullable Position saved;
@@ -59,7 +60,7 @@ final class CopyFiles {
   }
 
   boolean isDue() {
-    return System.nanoTime() - dueNanos >= 0;
+    return Time.nanos() - dueNanos >= 0;
   }
 
   /**
@@ -67,7 +68,7 @@ final class CopyFiles {
    * many free bytes of disk are too few.
    */
   synchronized void save(long free) throws IOException {
-    dueNanos = System.nanoTime() + ScaledTime.realNanos(LEAST_PAUSE);
+    dueNanos = Time.nanos() + ScaledTime.realNanos(LEAST_PAUSE);
     Catalog heard = copy.heard();
     String origin = requireNonNullElse(heard.origin(), "");
     long changesBefore = changes.get();
@@ -116,7 +117,7 @@ final class CopyFiles {
     boolean isFirst = saved == null && !lacksDisk;
     saved = lacksDisk ? null : next.position();
     Duration pause = LEAST_PAUSE.plusSeconds(isFirst ? 0 : unsaved / BYTES_PER_SECOND);
-    dueNanos = System.nanoTime() + ScaledTime.realNanos(pause);
+    dueNanos = Time.nanos() + ScaledTime.realNanos(pause);
   }
 
   private void erase() throws IOException {

@@ -4,6 +4,7 @@ import dev.hindsight.compact.memory.Image;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -48,7 +49,7 @@ final class CopyLender {
   private record Loan(IncomingImage source, long usedNanos) {}
 
   private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
-  private final AtomicLong readNanos = new AtomicLong(System.nanoTime() - IDLE_NANOS);
+  private final AtomicLong readNanos = new AtomicLong(Time.nanos() - IDLE_NANOS);
   private final AtomicInteger reading = new AtomicInteger();
   private final AtomicReference<@Nullable IncomingImage> incoming = new AtomicReference<>();
 
@@ -91,20 +92,20 @@ final class CopyLender {
 
   private byte[] offer(IncomingImage source) {
     long id = ThreadLocalRandom.current().nextLong();
-    loans.put(id, new Loan(source, System.nanoTime()));
+    loans.put(id, new Loan(source, Time.nanos()));
     return source.image.outline(source.position.encode(Answer.YES.encode()).fixed(id)).toBytes();
   }
 
   private boolean takeTurn() {
     long last = readNanos.get();
     return reading.get() == 0
-        && System.nanoTime() - last >= IDLE_NANOS
-        && readNanos.compareAndSet(last, System.nanoTime());
+        && Time.nanos() - last >= IDLE_NANOS
+        && readNanos.compareAndSet(last, Time.nanos());
   }
 
   byte[] read(LentImage.Chunk chunk) {
     Loan loan =
-        loans.computeIfPresent(chunk.loan(), (_, old) -> new Loan(old.source, System.nanoTime()));
+        loans.computeIfPresent(chunk.loan(), (_, old) -> new Loan(old.source, Time.nanos()));
     if (loan == null || !loan.source.image.tryRetain()) {
       throw new HindsightException(ErrorCode.NOT_READY, "that copy is no longer lent");
     }
@@ -112,7 +113,7 @@ final class CopyLender {
     try (Image _ = loan.source.image) {
       return chunk.replyFrom(loan.source);
     } finally {
-      readNanos.set(System.nanoTime());
+      readNanos.set(Time.nanos());
       reading.decrementAndGet();
     }
   }
@@ -122,7 +123,7 @@ final class CopyLender {
     if (loan != null) {
       loan.source.image.close();
     }
-    readNanos.set(System.nanoTime() - IDLE_NANOS);
+    readNanos.set(Time.nanos() - IDLE_NANOS);
     return new byte[0];
   }
 
@@ -130,7 +131,7 @@ final class CopyLender {
   void expire() {
     loans.forEach(
         (id, loan) -> {
-          if (System.nanoTime() - loan.usedNanos > LEASE_NANOS && loans.remove(id, loan)) {
+          if (Time.nanos() - loan.usedNanos > LEASE_NANOS && loans.remove(id, loan)) {
             loan.source.image.close();
           }
         });

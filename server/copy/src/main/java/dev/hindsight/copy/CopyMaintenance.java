@@ -8,6 +8,7 @@ import dev.hindsight.compact.CompactStore;
 import dev.hindsight.copy.HeldCopies.Kept;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -88,8 +89,8 @@ final class CopyMaintenance implements AutoCloseable {
   private volatile boolean stalled;
 
   // The timer's own.
-  private long askedNanos = System.nanoTime() - WANTED_NANOS;
-  private long restUntilNanos = System.nanoTime();
+  private long askedNanos = Time.nanos() - WANTED_NANOS;
+  private long restUntilNanos = Time.nanos();
 
   private long restSeconds;
   private CopyScope tried = CopyScope.NOTHING;
@@ -174,9 +175,9 @@ final class CopyMaintenance implements AutoCloseable {
       boolean woken = asked && !wanted;
       if (asked) {
         asked = false;
-        askedNanos = System.nanoTime();
+        askedNanos = Time.nanos();
       }
-      boolean active = System.nanoTime() - askedNanos < WANTED_NANOS;
+      boolean active = Time.nanos() - askedNanos < WANTED_NANOS;
       if (++ticks % TICKS_PER_REVIEW == 0 || woken) {
         Kept serving = held.current();
         Copy outlived = serving != null && serving.copy().hasDroppedTerms() ? serving.copy() : null;
@@ -345,7 +346,7 @@ final class CopyMaintenance implements AutoCloseable {
     } else if (isWorn(serving.copy())) {
       buildAfterRest(catalog, share, "the last was worn", false);
     } else {
-      restSeconds = System.nanoTime() - restUntilNanos > WANTED_NANOS ? 0 : restSeconds;
+      restSeconds = Time.nanos() - restUntilNanos > WANTED_NANOS ? 0 : restSeconds;
     }
   }
 
@@ -355,13 +356,13 @@ final class CopyMaintenance implements AutoCloseable {
     if (!share.scope().equals(tried)) {
       tried = share.scope();
       restSeconds = 0;
-    } else if (System.nanoTime() - restUntilNanos < 0) {
+    } else if (Time.nanos() - restUntilNanos < 0) {
       if (restSeconds >= FUTILE_REST_SECONDS) {
         stalled = true;
       }
       return;
     }
-    restUntilNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(restSeconds);
+    restUntilNanos = Time.nanos() + TimeUnit.SECONDS.toNanos(restSeconds);
     restSeconds = Math.clamp(2 * restSeconds, 1, MOST_REST_SECONDS);
     Kept kept = begin(share.scope(), folder.resolve(UUID.randomUUID().toString()));
     long expectedBytes = held.sizes().bytes(catalog, share.scope());
@@ -388,7 +389,7 @@ final class CopyMaintenance implements AutoCloseable {
   }
 
   private void build(Kept kept, Founding base, String why) {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     try {
 
       base.lay();
@@ -411,7 +412,7 @@ final class CopyMaintenance implements AutoCloseable {
     LOG.info(
         "A serving copy of {} MiB was built in {} ms: {}",
         kept.copy().bytes() >> 20,
-        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start),
+        TimeUnit.NANOSECONDS.toMillis(Time.nanos() - start),
         why);
     save();
   }

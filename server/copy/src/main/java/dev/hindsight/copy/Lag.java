@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Digests;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -54,7 +55,7 @@ final class Lag {
   boolean claimed;
 
   /** When the next attempt may start. */
-  long retryAtNanos = System.nanoTime();
+  long retryAtNanos = Time.nanos();
 
   int failures;
 

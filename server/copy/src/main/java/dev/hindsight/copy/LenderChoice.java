@@ -2,6 +2,7 @@ package dev.hindsight.copy;
 
 import dev.hindsight.copy.CopyLender.Answer;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,7 +50,7 @@ final class LenderChoice {
     Answer takeFrom(String node);
 
     default long nanos() {
-      return System.nanoTime();
+      return Time.nanos();
     }
 
     default void sleep(long nanos) {

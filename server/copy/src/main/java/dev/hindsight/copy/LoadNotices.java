@@ -3,6 +3,7 @@ package dev.hindsight.copy;
 import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.CopyHolders;
@@ -50,7 +51,7 @@ final class LoadNotices implements CopyHolders {
     byte[] request = new Encoder().number(EXPECT).bytes(ShardBatch.encode(load)).toBytes();
     long neededMillis = LEAST_WAIT_MILLIS + StagedLoads.bytes(load) / BYTES_PER_MILLI;
     long waitMillis = Math.min(mostMillis, Math.min(MOST_WAIT_MILLIS, neededMillis));
-    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
+    long endNanos = Time.nanos() + TimeUnit.MILLISECONDS.toNanos(waitMillis);
     return CompletableFuture.allOf(
             gateways.stream()
                 .map(gateway -> poll(gateway, request, endNanos))
@@ -62,8 +63,7 @@ final class LoadNotices implements CopyHolders {
     return network
         .call(gateway, Service.COPY, request, SILENCE_MILLIS)
         .handle(
-            (reply, failure) ->
-                failure == null && reply.length > 0 && System.nanoTime() - endNanos < 0)
+            (reply, failure) -> failure == null && reply.length > 0 && Time.nanos() - endNanos < 0)
         .thenCompose(
             again ->
                 again ? poll(gateway, request, endNanos) : CompletableFuture.completedFuture(null));

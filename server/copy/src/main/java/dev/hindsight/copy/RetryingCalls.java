@@ -2,6 +2,7 @@ package dev.hindsight.copy;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -37,13 +38,13 @@ record RetryingCalls(Network network, String node, Service service, Runnable che
   }
 
   private byte[] insist(byte[] request, CompletableFuture<byte[]> first) {
-    long startNanos = System.nanoTime();
+    long startNanos = Time.nanos();
     long sent = startNanos;
     for (CompletableFuture<byte[]> reply = first; ; reply = call(request)) {
       try {
         return Fiber.await(reply);
       } catch (HindsightException failure) {
-        long now = System.nanoTime();
+        long now = Time.nanos();
         if (failure.code() != ErrorCode.NODE_UNREACHABLE
             || now - sent < TimeUnit.SECONDS.toNanos(1)
             || now - startNanos > PATIENCE_NANOS) {

@@ -7,6 +7,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.replica.HeldSegments;
 import dev.hindsight.storage.LentSegments;
 import dev.hindsight.storage.StoredView;
@@ -157,13 +158,13 @@ public final class SegmentService implements AutoCloseable {
 
   private byte[] lend(LentSegments segments) {
     long id = ThreadLocalRandom.current().nextLong();
-    loans.put(id, new Loan(segments, System.nanoTime()));
+    loans.put(id, new Loan(segments, Time.nanos()));
     sweepLater();
     return new Offer(id, segments.outlines()).encode();
   }
 
   private LentSegments renew(long id) {
-    Loan loan = loans.computeIfPresent(id, (_, old) -> new Loan(old.segments, System.nanoTime()));
+    Loan loan = loans.computeIfPresent(id, (_, old) -> new Loan(old.segments, Time.nanos()));
     if (loan == null) {
       throw new HindsightException(ErrorCode.NOT_READY, "those segments are no longer lent");
     }
@@ -186,7 +187,7 @@ public final class SegmentService implements AutoCloseable {
   private void sweep() {
     loans.forEach(
         (id, loan) -> {
-          if (System.nanoTime() - loan.usedNanos > LEASE_NANOS) {
+          if (Time.nanos() - loan.usedNanos > LEASE_NANOS) {
             end(id);
           }
         });

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.compact.table.Load;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.ShardBatch;
@@ -66,10 +67,7 @@ final class StagedLoads {
             keyOf(batches),
             _ ->
                 new Staged(
-                    requireNonNull(copy.tables()).wornBytes(),
-                    scope,
-                    staging.get(),
-                    System.nanoTime()))
+                    requireNonNull(copy.tables()).wornBytes(), scope, staging.get(), Time.nanos()))
         .load;
   }
 
@@ -129,7 +127,7 @@ final class StagedLoads {
     staged.forEach(
         (key, each) -> {
           if (each.load.isDone()
-              && System.nanoTime() - each.startNanos > nanos
+              && Time.nanos() - each.startNanos > nanos
               && staged.remove(key, each)) {
             discard(each);
           }

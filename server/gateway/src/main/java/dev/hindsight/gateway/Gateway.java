@@ -12,6 +12,7 @@ import dev.hindsight.copy.placement.Reporter;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.AccessChangeFeed;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
@@ -343,7 +344,7 @@ public final class Gateway implements AutoCloseable {
             }
 
             if (change instanceof CommitRecord record) {
-              writes.heard(record, System.nanoTime());
+              writes.heard(record, Time.nanos());
             }
           }
 

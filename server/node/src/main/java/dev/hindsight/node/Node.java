@@ -8,6 +8,7 @@ import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Release;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.http.HttpServer;
@@ -93,7 +94,7 @@ public final class Node {
   private final NodeConfig self;
   private final Secrets secrets;
   private final @Nullable String listenHost;
-  private final long bornNanos = System.nanoTime();
+  private final long bornNanos = Time.nanos();
   private final long life = ThreadLocalRandom.current().nextLong();
 
   /** What has been started, the latest first. */
@@ -405,7 +406,7 @@ public final class Node {
         shards.get().stream().filter(ShardStatus::isServing).map(ShardStatus::shard).toList(),
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
         reads.get(),
-        System.nanoTime() - bornNanos,
+        Time.nanos() - bornNanos,
         disk.getUsableSpace(),
         disk.getTotalSpace(),
         Stream.concat(certificatesEnd.stream(), httpsEnd.stream())

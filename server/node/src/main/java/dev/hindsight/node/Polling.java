@@ -1,5 +1,6 @@
 package dev.hindsight.node;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -13,11 +14,11 @@ public final class Polling {
 
   /** Returns whether the condition came true in time. */
   public static boolean await(Duration limit, BooleanSupplier condition) {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     for (long pause = FIRST_PAUSE_NANOS;
         !condition.getAsBoolean();
         pause = Math.min(2 * pause, LAST_PAUSE_NANOS)) {
-      if (System.nanoTime() - start > limit.toNanos()) {
+      if (Time.nanos() - start > limit.toNanos()) {
         return false;
       }
       Fiber.sleepNanos(pause);

@@ -2,6 +2,7 @@ package dev.hindsight.node;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.node.rehearsal.RehearsalClients;
@@ -200,8 +201,8 @@ final class WarmupRunner implements AutoCloseable {
   }
 
   private static BooleanSupplier within(Duration time) {
-    long endNanos = System.nanoTime() + time.toNanos();
-    return () -> System.nanoTime() - endNanos < 0;
+    long endNanos = Time.nanos() + time.toNanos();
+    return () -> Time.nanos() - endNanos < 0;
   }
 
   private boolean hasData() {

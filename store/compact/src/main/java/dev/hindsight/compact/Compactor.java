@@ -5,6 +5,7 @@ import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
@@ -36,12 +37,12 @@ final class Compactor {
   }
 
   void foldSome(BooleanSupplier hasRoom) {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     Runnable rest = Background.rests();
     fold(
         false,
         () -> {
-          boolean goesOn = System.nanoTime() - start < MAINTENANCE_NANOS;
+          boolean goesOn = Time.nanos() - start < MAINTENANCE_NANOS;
           if (goesOn && tables.changeBytes() < 3 * Tables.MOST_CHANGE_BYTES / 2) {
             rest.run();
           }

@@ -10,7 +10,7 @@ import dev.hindsight.core.Encoder;
  * outdated.
  *
  * @param firstEra see {@link FirstEra}
- * @param timeline its name
+ * @param history its name
  */
 public record HighWaterMark(long firstEra, long history, long era, long version) {
   public static final HighWaterMark NONE = new HighWaterMark(FirstEra.UNKNOWN, 0, 0, 0);

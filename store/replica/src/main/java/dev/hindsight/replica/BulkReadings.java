@@ -11,9 +11,9 @@ import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.writer.protocol.LoggedChange;
 import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -91,7 +91,7 @@ final class BulkReadings implements AutoCloseable {
             new Waiting(
                 new Place(place.version, place.source, edition, page.reached()),
                 open,
-                Timers.SYSTEM.nowMillis()));
+                LoopClock.CALLERS.nowMillis()));
 
       } else {
         release(open);
@@ -130,7 +130,7 @@ final class BulkReadings implements AutoCloseable {
         return each.open;
       }
     }
-    long now = Timers.SYSTEM.nowMillis();
+    long now = LoopClock.CALLERS.nowMillis();
     closeIf(each -> places.availablePermits() == 0 && now - each.sinceMillis > BUSY_MILLIS);
     if (!places.tryAcquire()) {
       throw new HindsightException(ErrorCode.OVERLOADED, "too many are reading its large writes");
@@ -177,7 +177,7 @@ final class BulkReadings implements AutoCloseable {
 
   /** Closes idle scans, and those that would keep deleted files on the disk. */
   void expire() {
-    long now = Timers.SYSTEM.nowMillis();
+    long now = LoopClock.CALLERS.nowMillis();
     closeIf(each -> now - each.sinceMillis > IDLE_MILLIS || !bulk.has(each.place.version));
   }
 

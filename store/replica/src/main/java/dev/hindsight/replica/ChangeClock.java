@@ -1,6 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +31,7 @@ final class ChangeClock {
     return SharedDisk.children(folder)
         .mapToLong(file -> file.toFile().lastModified())
         .max()
-        .orElseGet(System::currentTimeMillis);
+        .orElseGet(Time::epochMillis);
   }
 
   private synchronized long nowMillis() {
@@ -42,7 +43,7 @@ final class ChangeClock {
    * time of day, so after a return to it, files that were dated earlier would end too soon.
    */
   synchronized void catchUp() {
-    long now = System.currentTimeMillis();
+    long now = Time.epochMillis();
     if (now - nowMillis() > 10 * MOST_LAG_MILLIS) {
       // The files go first, so that a crash can only make them younger.
       if (SharedDisk.children(folder)

@@ -10,8 +10,8 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -271,7 +271,7 @@ final class DataFolders implements AutoCloseable {
     if (second && DiskReserve.spareBytes(folder.toFile()) < data.store.diskBytes()) {
       return;
     }
-    if (!data.isInRange() && Timers.SYSTEM.nowMillis() >= data.narrowAtMillis) {
+    if (!data.isInRange() && LoopClock.CALLERS.nowMillis() >= data.narrowAtMillis) {
       data.narrowAtMillis = Long.MAX_VALUE;
       Thread.ofPlatform().daemon().name("narrow-" + shard.id()).start(() -> narrow(data));
     }
@@ -286,7 +286,7 @@ final class DataFolders implements AutoCloseable {
     } catch (IOException | HindsightException failure) {
       LOG.info("shard id {} will be rewritten later: {}", shard.id(), failure.getMessage());
       data.wasPutOff = true;
-      data.narrowAtMillis = Timers.SYSTEM.nowMillis() + NARROW_RETRY_MILLIS;
+      data.narrowAtMillis = LoopClock.CALLERS.nowMillis() + NARROW_RETRY_MILLIS;
     }
   }
 

@@ -3,7 +3,7 @@ package dev.hindsight.replica;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.replica.Lenders.Source;
-import dev.hindsight.writer.protocol.Timers;
+import dev.hindsight.wire.LoopClock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -118,7 +118,7 @@ final class HistoryBackfill {
 
   /** Starts a pass if one is due, and gives the latest. It does not block. */
   synchronized CompletableFuture<Void> advance(List<String> nodes) {
-    long now = Timers.SYSTEM.nowMillis();
+    long now = LoopClock.CALLERS.nowMillis();
     if (pass.isDone() && now >= dueMillis) {
       dueMillis = now + restMillis;
       restMillis = Math.min(LAST_REST_MILLIS, 2 * restMillis);

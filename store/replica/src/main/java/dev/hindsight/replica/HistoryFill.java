@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.core.Time;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -8,7 +9,7 @@ import java.util.function.LongSupplier;
  * early. That lowers the figure at once, so a peak is held for an alert to see. For any thread.
  */
 public final class HistoryFill {
-  public static final HistoryFill PROCESS = new HistoryFill(System::nanoTime);
+  public static final HistoryFill PROCESS = new HistoryFill(Time::nanos);
   static final Duration HELD = Duration.ofMinutes(15);
 
   private final LongSupplier nanos;

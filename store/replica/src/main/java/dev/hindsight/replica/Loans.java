@@ -6,9 +6,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Checkpoint;
 import dev.hindsight.storage.ShardStore;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -65,7 +65,7 @@ public final class Loans implements AutoCloseable {
 
   private record Loan(Checkpoint checkpoint, long expiryMillis) {
     static Loan fresh(Checkpoint checkpoint) {
-      return new Loan(checkpoint, Timers.SYSTEM.nowMillis() + LEASE_MILLIS);
+      return new Loan(checkpoint, LoopClock.CALLERS.nowMillis() + LEASE_MILLIS);
     }
   }
 
@@ -114,7 +114,7 @@ public final class Loans implements AutoCloseable {
 
   /** Ends the loans that have gone unused, and says whether any is left. */
   public boolean expire() {
-    endBefore(Timers.SYSTEM.nowMillis());
+    endBefore(LoopClock.CALLERS.nowMillis());
     return !loans.isEmpty();
   }
 

@@ -11,11 +11,11 @@ import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.protocol.BulkMark;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
-import dev.hindsight.writer.protocol.Timers;
 import dev.hindsight.writer.protocol.WritePart;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,7 +76,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
     data = new DataFolders(folder, shard, failure::complete, past.changes::save);
     readings =
         new PastReadings(
-            folder.resolve("readings"), shard, data, past.kept, Timers.SYSTEM::nowMillis);
+            folder.resolve("readings"), shard, data, past.kept, LoopClock.CALLERS::nowMillis);
     try {
       log = new StagingLog(folder.resolve(StagingLog.FOLDER), this::replay);
     } catch (IOException | RuntimeException cause) {

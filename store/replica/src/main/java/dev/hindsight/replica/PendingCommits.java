@@ -1,9 +1,9 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Clock;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
-import dev.hindsight.writer.protocol.Timers;
 import dev.hindsight.writer.protocol.WritePart;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,7 +23,7 @@ final class PendingCommits {
   private static final int MAX_WANTED = 1_024;
 
   private final ShardDisk disk;
-  private final Timers timers;
+  private final Clock timers;
   private final Map<WriteId, WritePart> batches = new HashMap<>();
 
   /** When each batch without files came, oldest first. A load is slow to prepare, and light. */
@@ -35,7 +35,7 @@ final class PendingCommits {
   private long newest;
   private long allowed;
 
-  PendingCommits(ShardDisk disk, Timers timers) {
+  PendingCommits(ShardDisk disk, Clock timers) {
     this.timers = timers;
     this.disk = disk;
     applied = disk.applied();

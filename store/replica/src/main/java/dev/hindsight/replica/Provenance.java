@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a shard's folder is of.
  *
- * @param timeline the name of the last one that it served
+ * @param history the name of the last one that it served
  * @param mirror whether it may have commits that their store does not hold
  */
 record Provenance(Identity shard, long history, boolean mirror) {

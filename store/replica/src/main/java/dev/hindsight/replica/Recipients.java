@@ -1,7 +1,7 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.core.Clock;
 import dev.hindsight.ledger.keeper.Delivery;
-import dev.hindsight.writer.protocol.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ final class Recipients {
 
   /** See {@link dev.hindsight.ledger.keeper.Replicas#deliver}. */
   static CompletableFuture<int[]> deliver(
-      Delivery delivery, Function<Integer, @Nullable Replica> replicas, Timers timers) {
+      Delivery delivery, Function<Integer, @Nullable Replica> replicas, Clock timers) {
     Map<Integer, List<Delivery.Item>> byShard = new TreeMap<>();
     for (Delivery.Item item : delivery.items()) {
       byShard.computeIfAbsent(item.shard(), _ -> new ArrayList<>()).add(item);

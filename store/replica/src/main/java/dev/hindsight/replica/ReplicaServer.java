@@ -12,11 +12,11 @@ import dev.hindsight.ledger.keeper.Keeper;
 import dev.hindsight.ledger.keeper.Replicas;
 import dev.hindsight.ledger.keeper.StatusReport;
 import dev.hindsight.storage.StoredView;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -70,7 +70,9 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
             Keeper.USUAL_LOG_BYTES);
     hosting =
         new Hosting(
-            new ReplicaContext(network, ledger, Timers.SYSTEM, keeper::metadata), folders, keeper);
+            new ReplicaContext(network, ledger, LoopClock.CALLERS, keeper::metadata),
+            folders,
+            keeper);
     watch = new DiskWatch(folder);
   }
 
@@ -103,7 +105,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
 
   @Override
   public CompletableFuture<int[]> deliver(Delivery delivery) {
-    return Recipients.deliver(delivery, this::replicaOf, Timers.SYSTEM);
+    return Recipients.deliver(delivery, this::replicaOf, LoopClock.CALLERS);
   }
 
   @Override

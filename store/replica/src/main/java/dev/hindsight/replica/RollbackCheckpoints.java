@@ -7,6 +7,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.storage.Checkpoint;
 import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.storage.FrozenSegments;
@@ -115,7 +116,7 @@ final class RollbackCheckpoints {
   private long spareNanos;
 
   RollbackCheckpoints(Path folder) {
-    this(folder, System::nanoTime);
+    this(folder, Time::nanos);
   }
 
   RollbackCheckpoints(Path folder, LongSupplier nanos) {

@@ -21,9 +21,9 @@ import dev.hindsight.ledger.SharedKeys;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.state.KeeperMembership;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.Writer;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,9 +114,9 @@ public final class Salvage {
   }
 
   private FencedStore settled() {
-    long endMillis = Timers.SYSTEM.nowMillis() + SETTLING_MILLIS;
+    long endMillis = LoopClock.CALLERS.nowMillis() + SETTLING_MILLIS;
     FencedStore found = survey.get();
-    while (Timers.SYSTEM.nowMillis() < endMillis
+    while (LoopClock.CALLERS.nowMillis() < endMillis
         && (found.isUnsettled() || found.missesALostLog(network))) {
       Fiber.sleepNanos(FencedStore.REST_NANOS);
       found = survey.get();
@@ -166,11 +166,11 @@ public final class Salvage {
       try {
         return reader.on(found);
       } catch (HindsightException failure) {
-        if (failure.code() != ErrorCode.NOT_READY || Timers.SYSTEM.nowMillis() > endMillis) {
+        if (failure.code() != ErrorCode.NOT_READY || LoopClock.CALLERS.nowMillis() > endMillis) {
           throw failure;
         }
       }
-      endMillis = Math.min(endMillis, Timers.SYSTEM.nowMillis() + SETTLING_MILLIS);
+      endMillis = Math.min(endMillis, LoopClock.CALLERS.nowMillis() + SETTLING_MILLIS);
       Fiber.sleepNanos(FencedStore.REST_NANOS);
     }
   }

@@ -7,9 +7,9 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -84,7 +84,7 @@ final class StagedSegments {
 
   /** Renews or ends a load's lease. It does not block. */
   void keep(long load, boolean wanted) {
-    expiryByLoad.put(load, Timers.SYSTEM.nowMillis() + (wanted ? LEASE_MILLIS : 0));
+    expiryByLoad.put(load, LoopClock.CALLERS.nowMillis() + (wanted ? LEASE_MILLIS : 0));
   }
 
   /** It does not block. */
@@ -159,7 +159,7 @@ final class StagedSegments {
     List<SegmentFile> files = new ArrayList<>();
     for (Map.Entry<Long, Long> lease : Map.copyOf(expiryByLoad).entrySet()) {
       long load = lease.getKey();
-      if (lease.getValue() > Timers.SYSTEM.nowMillis()
+      if (lease.getValue() > LoopClock.CALLERS.nowMillis()
           && !committed.contains(load)
           && Files.exists(folderOf(load))) {
         for (Path file : Folders.list(folderOf(load))) {
@@ -278,7 +278,7 @@ final class StagedSegments {
     try {
       for (Map.Entry<Long, Long> lease : Map.copyOf(expiryByLoad).entrySet()) {
         long load = lease.getKey();
-        if (lease.getValue() <= Timers.SYSTEM.nowMillis() && forgetUnlessPinned(load)) {
+        if (lease.getValue() <= LoopClock.CALLERS.nowMillis() && forgetUnlessPinned(load)) {
           flush.run();
           Folders.delete(folderOf(load));
           committed.remove(load);

@@ -13,17 +13,18 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.Committer;
 import dev.hindsight.writer.CopyHolders;
 import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.Write;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -168,16 +169,16 @@ class LoadAcrossSplitTest {
   private static Committer upsetInEachRound(
       LocalCluster cluster, Queue<Runnable> upsets, long millisEach) {
     AtomicLong lostMillis = new AtomicLong();
-    Timers timers =
-        new Timers() {
+    Clock timers =
+        new Clock() {
           @Override
-          public long nowMillis() {
-            return Timers.SYSTEM.nowMillis() + lostMillis.get();
+          public long nanos() {
+            return LoopClock.CALLERS.nanos() + 1_000_000 * lostMillis.get();
           }
 
           @Override
-          public Runnable after(long millis, Runnable task) {
-            return Timers.SYSTEM.afterMillis(millis, task);
+          public Runnable after(long nanos, Runnable task) {
+            return LoopClock.CALLERS.after(nanos, task);
           }
         };
     // Each round asks this once, after it has read the layout.

@@ -40,7 +40,7 @@ final class Clients {
   private record Told(long era, Consumer<Catalog> check) {}
 
   /**
-   * @param timeline the one that issued it
+   * @param history the one that issued it
    */
   record Token(String name, boolean root, long history) {
     boolean worksIn(Catalog catalog) {

@@ -1,12 +1,12 @@
 package dev.hindsight.simulation;
 
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import dev.hindsight.writer.protocol.Timers;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -121,16 +121,16 @@ public final class Simulator {
           });
     }
 
-    public Timers timers() {
-      return new Timers() {
+    public Clock timers() {
+      return new Clock() {
         @Override
-        public long nowMillis() {
-          return Simulator.this.nowMillis();
+        public long nanos() {
+          return 1_000_000 * Simulator.this.nowMillis();
         }
 
         @Override
-        public Runnable after(long millis, Runnable task) {
-          Host.this.afterMicros(1_000 * millis, task);
+        public Runnable after(long nanos, Runnable task) {
+          Host.this.afterMicros(nanos / 1_000, task);
           return () -> {};
         }
       };

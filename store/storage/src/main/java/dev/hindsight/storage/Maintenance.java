@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,8 +51,8 @@ final class Maintenance {
   private final DurableState durable;
   private final List<List<Segment>> merges = new ArrayList<>();
   private volatile @Nullable HindsightException stopped;
-  private long mergesRestUntilNanos = System.nanoTime();
-  private long filledNanos = System.nanoTime();
+  private long mergesRestUntilNanos = Time.nanos();
+  private long filledNanos = Time.nanos();
   private long fillingNanos = Long.MAX_VALUE;
   private int running;
   private boolean flushWanted;
@@ -180,7 +181,7 @@ final class Maintenance {
 
   /** Hears that small writes have filled a delta. */
   synchronized void filled() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Time.nanos();
     fillingNanos = nowNanos - filledNanos;
     filledNanos = nowNanos;
   }
@@ -229,7 +230,7 @@ final class Maintenance {
     if (stopped != null
         || rewriteWaits
         || merges.size() >= MAX_MERGES
-        || System.nanoTime() - mergesRestUntilNanos < 0) {
+        || Time.nanos() - mergesRestUntilNanos < 0) {
       return;
     }
     List<Segment> segments = durable.segments();
@@ -242,7 +243,7 @@ final class Maintenance {
       // A second one would only wait, in a place that small merges need.
       candidates = LargeMerges.smallEnd(candidates);
     }
-    int ratio = MergePolicy.ratioFor(Math.max(fillingNanos, System.nanoTime() - filledNanos));
+    int ratio = MergePolicy.ratioFor(Math.max(fillingNanos, Time.nanos() - filledNanos));
     if (settling && merges.isEmpty()) {
       ratio = MergePolicy.SETTLING_RATIO;
       settling = false;
@@ -296,7 +297,7 @@ final class Maintenance {
       LOG.warn("A merge is put off: {}", failure.getMessage());
       synchronized (this) {
         merges.remove(inputs);
-        mergesRestUntilNanos = System.nanoTime() + MERGE_REST_NANOS;
+        mergesRestUntilNanos = Time.nanos() + MERGE_REST_NANOS;
       }
       throw failure;
     }

@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -96,9 +97,7 @@ final class MergePolicy {
           new Candidate(
               segment.rowCount,
               clearing.isEmpty() ? 0 : hiddenRows(segment, clearing),
-              mayRest && !segment.negated
-                  ? System.nanoTime() - segment.openedNanos
-                  : Long.MAX_VALUE));
+              mayRest && !segment.negated ? Time.nanos() - segment.openedNanos : Long.MAX_VALUE));
       if (segment.hasClears()) {
         clearing.add(segment);
       }

@@ -4,6 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,7 +32,7 @@ final class Segment implements Layer {
   final Path path;
   final int checksum;
   final long bytes;
-  final long openedNanos = System.nanoTime();
+  final long openedNanos = Time.nanos();
 
   /** Whether all rows count as deletions: the file was subtracted, not added. */
   final boolean negated;
@@ -61,7 +62,7 @@ final class Segment implements Layer {
   private final AtomicInteger holders = new AtomicInteger(1);
 
   private volatile FileTime checkedStamp;
-  private volatile long checkedNanos = System.nanoTime();
+  private volatile long checkedNanos = Time.nanos();
 
   private Segment(Path path, boolean negated, int checksum, SegmentBytes file) throws IOException {
     this.path = path;
@@ -166,14 +167,14 @@ final class Segment implements Layer {
       throw StoredFile.damaged(path, "it was replaced");
     }
     checkedStamp = stamp;
-    checkedNanos = System.nanoTime();
+    checkedNanos = Time.nanos();
   }
 
   /** Whether a read has failed, the file was touched, or it has gone unchecked for long. */
   boolean isDue() throws IOException {
     return file.damage() != null
         || !stamp().equals(checkedStamp)
-        || System.nanoTime() - checkedNanos > SCRUB_INTERVAL_NANOS;
+        || Time.nanos() - checkedNanos > SCRUB_INTERVAL_NANOS;
   }
 
   private FileTime stamp() throws IOException {

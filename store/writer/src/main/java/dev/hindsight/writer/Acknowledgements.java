@@ -4,20 +4,19 @@ import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
 import static dev.hindsight.writer.Committer.PATIENCE_MILLIS;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.wire.Network;
-import dev.hindsight.writer.protocol.Timers;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Waits until a committed write, or a repeat of one, may be acknowledged. */
-record Acknowledgements(
-    Network network, LedgerClient ledger, Timers timers, SlowVoters slowVoters) {
+record Acknowledgements(Network network, LedgerClient ledger, Clock timers, SlowVoters slowVoters) {
   private static final long LOAD_APPLYING_MILLIS = 300_000;
   private static final long RETRY_MILLIS = 100;
 

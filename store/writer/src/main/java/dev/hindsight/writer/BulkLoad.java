@@ -8,7 +8,7 @@ import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.LoadStatistics;
-import dev.hindsight.writer.protocol.Timers;
+import dev.hindsight.wire.LoopClock;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -88,7 +88,7 @@ public final class BulkLoad {
 
   /** Gives the time at which that ends. */
   private long insistFor(long millis) {
-    long endMillis = Timers.SYSTEM.nowMillis() + Math.min(millis, Integer.MAX_VALUE);
+    long endMillis = LoopClock.CALLERS.nowMillis() + Math.min(millis, Integer.MAX_VALUE);
     uploads.insistUntil(endMillis);
     return endMillis;
   }
@@ -178,8 +178,8 @@ public final class BulkLoad {
                 committer.commit(
                     last,
                     addition,
-                    Math.min(PATIENCE_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
-                    Math.min(PREPARING_MILLIS, endMillis - Timers.SYSTEM.nowMillis()),
+                    Math.min(PATIENCE_MILLIS, endMillis - LoopClock.CALLERS.nowMillis()),
+                    Math.min(PREPARING_MILLIS, endMillis - LoopClock.CALLERS.nowMillis()),
                     workshop.waiters()))
         .whenComplete(
             (_, cause) -> {
@@ -264,7 +264,7 @@ public final class BulkLoad {
   private void keepAlive() {
     if (!over) {
       uploads.tell(true);
-      Timers.SYSTEM.afterMillis(KEEP_ALIVE_MILLIS, this::keepAlive);
+      LoopClock.CALLERS.afterMillis(KEEP_ALIVE_MILLIS, this::keepAlive);
     }
   }
 }

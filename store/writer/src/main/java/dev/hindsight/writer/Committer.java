@@ -5,11 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecordBuilder;
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Network;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.UncheckedIOException;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +28,7 @@ public final class Committer {
 
   final Network network;
   final LedgerClient ledger;
-  final Timers timers;
+  final Clock timers;
   final CopyHolders copies;
   final SlowVoters slowVoters = new SlowVoters();
   final WritesInFlight admission = new WritesInFlight();
@@ -40,7 +40,7 @@ public final class Committer {
 
   /** The origin must be random. */
   public Committer(
-      Network network, LedgerClient ledger, CopyHolders copies, Timers timers, long origin) {
+      Network network, LedgerClient ledger, CopyHolders copies, Clock timers, long origin) {
     this.copies = copies;
     this.network = network;
     this.ledger = ledger;

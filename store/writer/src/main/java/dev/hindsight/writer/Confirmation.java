@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Timeline;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Network;
 import dev.hindsight.writer.Majorities.Vote;
 import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.writer.protocol.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +29,7 @@ final class Confirmation {
 
   private final Network network;
   private final LedgerClient ledger;
-  private final Timers timers;
+  private final Clock timers;
   private final SlowVoters slowVoters;
   private final long version;
   private final int[] shards;
@@ -40,7 +40,7 @@ final class Confirmation {
   Confirmation(
       Network network,
       LedgerClient ledger,
-      Timers timers,
+      Clock timers,
       SlowVoters slowVoters,
       long version,
       int[] shards,

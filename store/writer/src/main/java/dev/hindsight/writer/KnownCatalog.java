@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Clock;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.writer.protocol.Timers;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +19,11 @@ final class KnownCatalog implements Uploads.Layouts {
   private static final long TOO_OLD_MILLIS = 5_000;
 
   private final LedgerClient ledger;
-  private final Timers timers;
+  private final Clock timers;
   private final AtomicBoolean refreshing = new AtomicBoolean();
   private volatile long refreshedMillis;
 
-  KnownCatalog(LedgerClient ledger, Timers timers) {
+  KnownCatalog(LedgerClient ledger, Clock timers) {
     this.ledger = ledger;
     this.timers = timers;
     refreshedMillis = timers.nowMillis() - TOO_OLD_MILLIS;

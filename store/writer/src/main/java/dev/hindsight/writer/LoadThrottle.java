@@ -3,8 +3,8 @@ package dev.hindsight.writer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.ScaledTime;
-import dev.hindsight.writer.protocol.Timers;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
@@ -19,11 +19,11 @@ final class LoadThrottle {
   private static final long BYTES_PER_WAIT = 64 << 20;
 
   private final KnownCatalog catalogs;
-  private final Timers timers;
+  private final Clock timers;
   private String hold = "";
   private long seenMillis;
 
-  LoadThrottle(KnownCatalog catalogs, Timers timers) {
+  LoadThrottle(KnownCatalog catalogs, Clock timers) {
     this.catalogs = catalogs;
     this.timers = timers;
   }

@@ -2,6 +2,7 @@ package dev.hindsight.writer;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -9,7 +10,6 @@ import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.writer.protocol.Timers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,7 +82,7 @@ final class Majorities {
   }
 
   private final Network network;
-  private final Timers timers;
+  private final Clock timers;
   private final Layout layout;
   private final List<Vote> votes;
   private final Limits limits;
@@ -90,7 +90,7 @@ final class Majorities {
   private final CompletableFuture<List<Holder>> reached = new CompletableFuture<>();
   private int shardsShort;
 
-  Majorities(Network network, Timers timers, Layout layout, List<Vote> votes, Limits limits) {
+  Majorities(Network network, Clock timers, Layout layout, List<Vote> votes, Limits limits) {
     this.network = network;
     this.timers = timers;
     this.layout = layout;

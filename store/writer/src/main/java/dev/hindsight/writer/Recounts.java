@@ -10,10 +10,10 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.writer.protocol.Timers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -78,7 +78,7 @@ public final class Recounts {
 
   /** Starts on the stores that have changed and are due. It does not block. */
   public void round(Catalog known) {
-    long now = Timers.SYSTEM.nowMillis();
+    long now = LoopClock.CALLERS.nowMillis();
     for (Store store : known.layout().liveStores()) {
       Progress progress = stores.computeIfAbsent(store.id(), _ -> new Progress());
       if (!progress.counting.isDone()) {
@@ -108,21 +108,21 @@ public final class Recounts {
   }
 
   private void tend(int store, Progress progress) {
-    long beganMillis = Timers.SYSTEM.nowMillis();
+    long beganMillis = LoopClock.CALLERS.nowMillis();
     try {
       Catalog catalog = committer.catalogs().latest();
       Map<Term, Long> excesses = excesses(catalog, store);
       long pause = excesses.isEmpty() ? progress.pauseMillis : 0;
       correct(catalog, store, excesses);
       progress.countedCommit = lastCommit(catalog, store);
-      long now = Timers.SYSTEM.nowMillis();
+      long now = LoopClock.CALLERS.nowMillis();
       progress.restsUntilMillis = now + REST_PER_WORK * (now - beganMillis);
       // At random, so that stores fall out of step.
       progress.pausesUntilMillis = now + ThreadLocalRandom.current().nextLong(pause / 2, pause + 1);
       progress.pauseMillis = Math.clamp(2 * pause, 4000 * ROUND_SECONDS, MOST_PAUSE_MILLIS);
     } catch (HindsightException failure) {
       LOG.debug("A store is counted later: {}", failure.getMessage());
-      progress.restsUntilMillis = 2 * Timers.SYSTEM.nowMillis() - beganMillis;
+      progress.restsUntilMillis = 2 * LoopClock.CALLERS.nowMillis() - beganMillis;
     }
     progress.changedMillis = Long.MAX_VALUE;
   }

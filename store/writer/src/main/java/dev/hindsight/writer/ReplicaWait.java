@@ -3,6 +3,7 @@ package dev.hindsight.writer;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.TimeUnit;
 
@@ -14,7 +15,7 @@ public final class ReplicaWait {
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Shard shard;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = Time.nanos();
   private boolean hopeful;
 
   public ReplicaWait(Shard shard) {
@@ -33,7 +34,7 @@ public final class ReplicaWait {
 
   /** Says whether to ask them all again, and if so, first blocks for a moment. */
   public boolean pause() {
-    boolean again = hopeful && System.nanoTime() - startNanos < LONGEST_NANOS;
+    boolean again = hopeful && Time.nanos() - startNanos < LONGEST_NANOS;
     hopeful = false;
     if (again) {
       Fiber.sleepNanos(PAUSE_NANOS);

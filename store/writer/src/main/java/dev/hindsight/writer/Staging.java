@@ -1,13 +1,13 @@
 package dev.hindsight.writer;
 
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Clock;
 import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Majorities.Vote;
 import dev.hindsight.writer.SplitWrite.Part;
 import dev.hindsight.writer.protocol.ReplicaRequest;
-import dev.hindsight.writer.protocol.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +20,7 @@ final class Staging {
   private final List<Vote> votes = new ArrayList<>();
   private final Majorities majorities;
 
-  Staging(Network network, Timers timers, SplitWrite write, WriteId id, Majorities.Limits limits) {
+  Staging(Network network, Clock timers, SplitWrite write, WriteId id, Majorities.Limits limits) {
 
     this.network = network;
     this.id = id;

@@ -9,11 +9,11 @@ import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.storage.Extract;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
-import dev.hindsight.writer.protocol.Timers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -195,7 +195,7 @@ final class Uploads {
   }
 
   private void fetch(SegmentFile file, Shard shard, Path target) throws IOException {
-    long deadlineMillis = Timers.SYSTEM.nowMillis() + BulkLoad.PATIENCE_MILLIS;
+    long deadlineMillis = LoopClock.CALLERS.nowMillis() + BulkLoad.PATIENCE_MILLIS;
     for (int turn = 0; ; turn++) {
       String node = shard.nodes().get(turn % shard.nodes().size());
       try {
@@ -212,7 +212,7 @@ final class Uploads {
         }
         return;
       } catch (HindsightException failure) {
-        if (stopped || Timers.SYSTEM.nowMillis() > Math.min(deadlineMillis, endMillis)) {
+        if (stopped || LoopClock.CALLERS.nowMillis() > Math.min(deadlineMillis, endMillis)) {
           throw failure;
         }
         Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(RETRY_MILLIS));
@@ -238,7 +238,7 @@ final class Uploads {
 
   /** Whether there is still a point in waiting for anything. */
   boolean mayWait() {
-    return !stopped && Timers.SYSTEM.nowMillis() < endMillis - BulkLoad.PATIENCE_MILLIS;
+    return !stopped && LoopClock.CALLERS.nowMillis() < endMillis - BulkLoad.PATIENCE_MILLIS;
   }
 
   /** Follows splits, and sends again what a moved shard's voters do not hold. It blocks. */
@@ -360,7 +360,7 @@ final class Uploads {
   private void insist(String node, Shard shard, Segment segment, CompletableFuture<Void> majority) {
     long deadlineMillis = Long.MAX_VALUE;
     while (!segment.holders.contains(node)) {
-      long beganMillis = Timers.SYSTEM.nowMillis();
+      long beganMillis = LoopClock.CALLERS.nowMillis();
       try {
         transfer(node, shard, segment.file, segment.path, majority);
         segment.holders.add(node);
@@ -369,7 +369,7 @@ final class Uploads {
           // It may have been damaged here, since it was first read.
           describe(segment.file.number(), segment.path);
         }
-        long nowMillis = Timers.SYSTEM.nowMillis();
+        long nowMillis = LoopClock.CALLERS.nowMillis();
         long failingSinceMillis = Math.max(beganMillis, nowMillis - CHUNK_MILLIS);
         deadlineMillis = Math.min(deadlineMillis, failingSinceMillis + BulkLoad.PATIENCE_MILLIS);
         layouts.refreshLayout();

@@ -7,8 +7,8 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.wire.Network;
-import dev.hindsight.writer.protocol.Timers;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -43,7 +43,7 @@ public final class Writer implements AutoCloseable {
   public Writer(Network network, LedgerClient ledger, CopyHolders copies, Path scratch) {
     this.ledger = ledger;
     committer =
-        new Committer(network, ledger, copies, Timers.SYSTEM, new SecureRandom().nextLong());
+        new Committer(network, ledger, copies, LoopClock.CALLERS, new SecureRandom().nextLong());
     workshop = new LoadResources(network, scratch);
     claims = new PrefixClaims(committer, workshop.waiters());
     unused = new UnusedPredicates(committer, workshop.waiters());

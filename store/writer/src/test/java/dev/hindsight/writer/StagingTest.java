@@ -8,9 +8,9 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
-import dev.hindsight.writer.protocol.Timers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,7 +44,7 @@ class StagingTest {
 
     new Staging(
             network,
-            Timers.SYSTEM,
+            LoopClock.CALLERS,
             new SplitWrite(catalog, write),
             new WriteId(0, 1, 1),
             new Majorities.Limits(0, 0, answerMillis))

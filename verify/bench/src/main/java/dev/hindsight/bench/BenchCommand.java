@@ -7,6 +7,7 @@ import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.driver.Loader;
 import dev.hindsight.bench.driver.Processes;
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.graph.Graph;
 import dev.hindsight.bench.graph.Part;
 import dev.hindsight.bench.report.Chart;
@@ -288,7 +289,7 @@ public final class BenchCommand {
 
   private void send(List<? extends Part> slices, Loader.Destination to, int threads)
       throws IOException {
-    long start = System.nanoTime();
+    long start = RealTime.nanos();
     PrintWriter err = requireNonNull(spec).commandLine().getErr();
     long[] shown = {0};
     long triples =
@@ -297,13 +298,13 @@ public final class BenchCommand {
             to,
             threads,
             sent -> {
-              long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - start);
+              long seconds = TimeUnit.NANOSECONDS.toSeconds(RealTime.nanos() - start);
               if (seconds >= shown[0] + 2) {
                 shown[0] = seconds;
                 err.printf("%4d s %,d triples sent%n", seconds, sent).flush();
               }
             });
-    double seconds = (System.nanoTime() - start) / 1e9;
+    double seconds = (RealTime.nanos() - start) / 1e9;
     out()
         .printf("%,d triples in %.1f s: %,.0f a second%n", triples, seconds, triples / seconds)
         .flush();

@@ -3,6 +3,7 @@ package dev.hindsight.bench;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.bench.driver.Driver;
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Summary;
 import dev.hindsight.bench.report.Tallies;
@@ -72,7 +73,7 @@ final class LadderCommand extends DrivingCommand {
     List<Driver.Prepared> prepared =
         driver.prepare(
             rates.stream().map(rate -> load(rate, clients, WARMUP_SECONDS, stepSeconds)).toList());
-    long first = requireNonNullElse(startAt, Instant.now().getEpochSecond() + 2);
+    long first = requireNonNullElse(startAt, RealTime.now().getEpochSecond() + 2);
     List<CompletableFuture<Report>> steps = new ArrayList<>();
     for (Driver.Prepared step : prepared) {
       Instant start =

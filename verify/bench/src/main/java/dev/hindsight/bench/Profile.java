@@ -1,5 +1,6 @@
 package dev.hindsight.bench;
 
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.graph.Graph;
 import dev.hindsight.bench.graph.Link;
 import dev.hindsight.bench.graph.Slice;
@@ -53,12 +54,12 @@ final class Profile {
 
   private void data() throws IOException {
     Graph graph = workload.graph();
-    long start = System.nanoTime();
+    long start = RealTime.nanos();
     Map<String, Long> sizes = new TreeMap<>();
     for (Slice slice : Slice.of(graph, false, 0, graph.units(), 1)) {
       sizes.put(slice.storeName(), slice.writeTo(OutputStream.nullOutputStream(), _ -> {}));
     }
-    double seconds = (System.nanoTime() - start) / 1e9;
+    double seconds = (RealTime.nanos() - start) / 1e9;
     double perUnit = sizes.values().stream().mapToLong(Long::longValue).sum();
     out.printf(
         "data: %,d distinct edges in %,d units; %.1f%% more as copies in other stores%n",

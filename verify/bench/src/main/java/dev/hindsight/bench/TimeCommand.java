@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.bench.answer.Answer;
 import dev.hindsight.bench.driver.Endpoint;
 import dev.hindsight.bench.driver.Load;
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.heavy.HeavyShape;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.traffic.BulkFile;
@@ -158,7 +159,7 @@ final class TimeCommand implements Callable<Integer> {
     cost.share = share;
     double cpuBefore = server.processes().cpuSeconds();
     for (Draw draw : draws) {
-      long start = System.nanoTime();
+      long start = RealTime.nanos();
       try {
         Answer answer = endpoint.ask(draw.query(), fields);
         if (draw.query().judge(answer, BulkFile.State.ABSENT) == Query.Verdict.WRONG) {
@@ -168,7 +169,7 @@ final class TimeCommand implements Callable<Integer> {
         cost.failed++;
         requireNonNull(spec).commandLine().getErr().println(failed.getMessage());
       }
-      double millis = (System.nanoTime() - start) / 1e6;
+      double millis = (RealTime.nanos() - start) / 1e6;
       cost.entries += weight * draw.entries();
       cost.millis += weight * millis;
       cost.mostMillis = Math.max(cost.mostMillis, millis);

@@ -2,6 +2,7 @@ package dev.hindsight.text.index;
 
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,14 +215,14 @@ public final class TextIndexes {
   }
 
   private static void build(TextIndex index) {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     index.build();
     if (index.isReady()) {
       LOG.info(
           "A text index of {} terms and {} MiB was built in {} ms",
           index.size(),
           index.bytes() >> 20,
-          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
+          TimeUnit.NANOSECONDS.toMillis(Time.nanos() - start));
     }
   }
 

@@ -5,6 +5,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.LogBatch;
 import dev.hindsight.learning.history.ShapeHistory;
 import dev.hindsight.learning.history.SharedFanOuts;
@@ -48,7 +49,7 @@ public final class PlannerServer implements AutoCloseable {
   private final StatisticsFile file;
   private final List<CompletableFuture<byte[]>> unsynced = new ArrayList<>();
   private final Map<Integer, SharedFanOuts> pooled = new HashMap<>();
-  private long pooledAtNanos = System.nanoTime();
+  private long pooledAtNanos = Time.nanos();
 
   /** The size at which the file is next rewritten; 0 when it cannot be trusted. */
   private long compactAtBytes;
@@ -148,12 +149,11 @@ public final class PlannerServer implements AutoCloseable {
   }
 
   private byte[] fetch(int partition, long cursor) {
-    if (pooled.values().stream()
-        .anyMatch(old -> System.nanoTime() - pooledAtNanos > old.freshNanos())) {
+    if (pooled.values().stream().anyMatch(old -> Time.nanos() - pooledAtNanos > old.freshNanos())) {
       pooled.clear();
     }
     if (pooled.isEmpty()) {
-      pooledAtNanos = System.nanoTime();
+      pooledAtNanos = Time.nanos();
     }
     SharedFanOuts fanOuts = pooled.computeIfAbsent(partition, predictor::fanOuts);
     return predictor.publication(partition, cursor, fanOuts).toBytes();

@@ -3,6 +3,7 @@ package dev.hindsight.operators.fragment;
 import dev.hindsight.core.AttemptBudget;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,13 +51,13 @@ final class Backlog {
   private static final class Line {
     final Set<Entry> runs = new HashSet<>();
     long quick;
-    long admittedNanos = System.nanoTime();
+    long admittedNanos = Time.nanos();
   }
 
   /** A run that was let in. Only its fiber may call. */
   final class Entry implements AutoCloseable {
     private final Kind kind;
-    private final long startNanos = System.nanoTime();
+    private final long startNanos = Time.nanos();
     final long lateNanos;
     private @Nullable Line line;
     private long quickBefore;
@@ -81,7 +82,7 @@ final class Backlog {
      * @throws HindsightException {@code OVERLOADED} if it has failed its try
      */
     boolean computes() {
-      computedNanos = System.nanoTime();
+      computedNanos = Time.nanos();
       isLong = Fiber.isLong();
       if (!judged && !isLong && isBehindWithAll(this, computedNanos)) {
         allowedNanos = attemptBudget.tryTake() ? TRY_NANOS : MOMENT_NANOS;

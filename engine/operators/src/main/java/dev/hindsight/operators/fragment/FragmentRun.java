@@ -10,6 +10,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Footprint;
@@ -87,7 +88,7 @@ final class FragmentRun extends ShardRun {
   private long expectedPageBytes;
   private boolean hasWaited;
   private boolean hasWritten;
-  private final long startNanos = System.nanoTime();
+  private final long startNanos = Time.nanos();
   private long pageStartNanos = startNanos;
   private long computedBeforeNanos;
 
@@ -192,7 +193,7 @@ final class FragmentRun extends ShardRun {
 
   @Override
   protected void breathe() {
-    if (isPageDue(System.nanoTime()) && entry.computes()) {
+    if (isPageDue(Time.nanos()) && entry.computes()) {
       turnPage();
     } else {
       deadline.check();
@@ -363,7 +364,7 @@ final class FragmentRun extends ShardRun {
     // It has only shrunk, so this cannot fail.
     reserve(0);
     demand = Fiber.await(next);
-    pageStartNanos = System.nanoTime();
+    pageStartNanos = Time.nanos();
     computedBeforeNanos = Fiber.computingNanos();
   }
 

@@ -16,6 +16,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
+import dev.hindsight.core.Time;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
@@ -115,9 +116,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
       text = packed.toBytes();
       this.regions = regions;
       unpaidHits =
-          recorder.onCopy && System.nanoTime() - recorder.startNanos < QUICK_NANOS
-              ? HITS_TO_PAY
-              : 1;
+          recorder.onCopy && Time.nanos() - recorder.startNanos < QUICK_NANOS ? HITS_TO_PAY : 1;
       plan = recorder.plan;
       source = recorder.source;
       summary = catalog.summary();
@@ -369,7 +368,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     final Footprint footprint;
     final MemoryAccount.Holding memory;
     final int[][] columns;
-    final long startNanos = System.nanoTime();
+    final long startNanos = Time.nanos();
     TermTable terms = new TermTable();
     int rows;
     boolean tooLarge;

@@ -3,6 +3,7 @@ package dev.hindsight.query.cache;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Refusal;
+import dev.hindsight.core.Time;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
 import dev.hindsight.wire.CpuAccount;
@@ -37,7 +38,7 @@ public final class SharedWork<K> {
   public final class Lead implements AutoCloseable {
     private final K key;
     private final Query query;
-    private final long beganNanos = System.nanoTime();
+    private final long beganNanos = Time.nanos();
     private final CpuAccount account = Fiber.account();
     private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
 
@@ -97,7 +98,7 @@ public final class SharedWork<K> {
      * so a waiter that is too old for a quick refusal stays until its time is nearly up.
      */
     private boolean outlasts(Query waiter, boolean atWork) {
-      long ageMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos);
+      long ageMillis = TimeUnit.NANOSECONDS.toMillis(Time.nanos() - beganNanos);
       return waiter.deadline().remainingMillis()
           < (atWork && waiter.congestion().mayRefuse()
               ? 2 * ageMillis

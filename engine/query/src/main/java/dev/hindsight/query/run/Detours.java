@@ -1,6 +1,7 @@
 package dev.hindsight.query.run;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Time;
 import dev.hindsight.operators.RemoteOrderSearch;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Choices;
@@ -70,7 +71,7 @@ public final class Detours {
   static final class Detour {
     final @Nullable PreparedPlan plan;
     private volatile double credit;
-    private volatile long restsUntilNanos = System.nanoTime();
+    private volatile long restsUntilNanos = Time.nanos();
 
     private Detour(@Nullable PreparedPlan plan) {
       this.plan = plan;
@@ -80,13 +81,13 @@ public final class Detours {
     void account(double savedMicros, double hubMicros) {
       double sum = Math.min(MOST_CREDIT, credit + savedMicros / hubMicros);
       if (sum < -MOST_DEBT) {
-        restsUntilNanos = System.nanoTime() + REST_NANOS;
+        restsUntilNanos = Time.nanos() + REST_NANOS;
       }
       credit = Math.max(sum, -MOST_DEBT);
     }
 
     boolean isOpen() {
-      return plan != null && System.nanoTime() - restsUntilNanos >= 0;
+      return plan != null && Time.nanos() - restsUntilNanos >= 0;
     }
   }
 

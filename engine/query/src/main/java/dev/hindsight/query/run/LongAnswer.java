@@ -3,6 +3,7 @@ package dev.hindsight.query.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Time;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.FirstMatches;
 import dev.hindsight.operators.JoinTable;
@@ -53,7 +54,7 @@ final class LongAnswer {
   boolean join(Batch keyed, Sink sink) {
     boolean wanted = true;
 
-    long remindedNanos = System.nanoTime();
+    long remindedNanos = Time.nanos();
     FirstMatches exists = run.firstMatches(keyed);
     JoinTable table = new JoinTable(remote.tableSlots);
     for (int i = 0; wanted && i < firstPages.size(); i++) {
@@ -87,10 +88,9 @@ final class LongAnswer {
         if (wanted && more) {
           pages.add(remote.nextPage(run, sent, rows));
         }
-        if (wanted
-            && System.nanoTime() - remindedNanos > run.federation().limits().keepAliveNanos()) {
+        if (wanted && Time.nanos() - remindedNanos > run.federation().limits().keepAliveNanos()) {
           keepAlive(i + 1);
-          remindedNanos = System.nanoTime();
+          remindedNanos = Time.nanos();
         }
       }
     }

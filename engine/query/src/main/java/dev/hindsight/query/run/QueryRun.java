@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Time;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Footprint;
@@ -105,7 +106,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
         query.parameters(),
         query.dataset(),
         query.footprint(),
-        System.currentTimeMillis(),
+        Time.epochMillis(),
         items,
         batchRowsFor(slots, federation.limits().batchRows()),
         federation.limits().queryBytes(),

@@ -2,6 +2,7 @@ package dev.hindsight.query.run;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import io.netty.channel.SingleThreadEventLoop;
@@ -74,7 +75,7 @@ final class ReplicaSelector {
 
     private final AtomicInteger inFlight = new AtomicInteger();
     private long heardNanos;
-    private long failedNanos = System.nanoTime() - FAILED_NANOS;
+    private long failedNanos = Time.nanos() - FAILED_NANOS;
     private long sampledNanos;
 
     private long quickestNanos = Long.MAX_VALUE;
@@ -97,7 +98,7 @@ final class ReplicaSelector {
 
     void answered(long sentNanos, boolean well) {
       inFlight.decrementAndGet();
-      heardNanos = System.nanoTime();
+      heardNanos = Time.nanos();
       if (!well) {
         failedNanos = heardNanos;
         return;

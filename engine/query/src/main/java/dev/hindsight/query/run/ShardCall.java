@@ -8,6 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Refusal;
+import dev.hindsight.core.Time;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.fragment.Delivered;
 import dev.hindsight.operators.fragment.Fragment;
@@ -145,7 +146,7 @@ final class ShardCall {
 
   /** Sends the first requests of calls that were made together. */
   static void start(List<ShardCall> calls) {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     // A long query's requests are worth spreading over the replicas' cores.
     int[] choices =
         Fiber.isLong()
@@ -174,7 +175,7 @@ final class ShardCall {
       run.requested();
       byte[] next = FragmentRequests.next(cursor, rows);
       cursor = 0;
-      send(chosen, false, next, System.nanoTime());
+      send(chosen, false, next, Time.nanos());
     }
   }
 
@@ -183,7 +184,7 @@ final class ShardCall {
     readAhead(rows);
     run.needsReply();
     if (chosen >= 0) {
-      wantedNanos = System.nanoTime();
+      wantedNanos = Time.nanos();
     }
     while (true) {
       for (int i = 0; i < attempts.size(); i++) {
@@ -199,7 +200,7 @@ final class ShardCall {
           failed(HindsightException.of(attempt.reply.exceptionNow()));
         }
       }
-      long now = System.nanoTime();
+      long now = Time.nanos();
       if (attempts.isEmpty()) {
         failOver(now);
         continue;
@@ -401,7 +402,7 @@ final class ShardCall {
       if (followMove(last)) {
         passes = 1;
         lastFailure = null;
-        wantedNanos = System.nanoTime();
+        wantedNanos = Time.nanos();
       } else if (last) {
         throw lacksVersion() && chosen < 0
             ? requireNonNull(lastFailure)

@@ -9,6 +9,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
@@ -23,7 +24,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -214,7 +214,7 @@ final class NodeCommands {
         Path old = cluster.process(name).folder();
         if (Files.exists(old)) {
           Path kept = Files.createDirectories(cluster.folder().resolve("replaced"));
-          moveContents(old, kept.resolve(name + "." + Instant.now().toEpochMilli()));
+          moveContents(old, kept.resolve(name + "." + Time.now().toEpochMilli()));
         }
         cluster.start(name);
         reconfiguration.awaitReady(name, 0);
@@ -349,10 +349,10 @@ final class NodeCommands {
       LocalCluster cluster = reconfiguration.cluster();
       List<NodeConfig> nodes =
           (names.isEmpty() ? cluster.names() : names).stream().map(cluster.config()::node).toList();
-      long nextGatewayNanos = System.nanoTime();
+      long nextGatewayNanos = Time.nanos();
       for (NodeConfig node : nodes) {
         if (node.has(Role.GATEWAY)) {
-          Fiber.sleepNanos(Math.max(0, nextGatewayNanos - System.nanoTime()));
+          Fiber.sleepNanos(Math.max(0, nextGatewayNanos - Time.nanos()));
         }
         reconfiguration.awaitHandover(node.name());
         requireSpare(reconfiguration, node);
@@ -366,7 +366,7 @@ final class NodeCommands {
         }
         reconfiguration.awaitReady(node.name(), formerLife);
         if (node.has(Role.GATEWAY)) {
-          nextGatewayNanos = System.nanoTime() + pause.toNanos();
+          nextGatewayNanos = Time.nanos() + pause.toNanos();
         }
         System.out.printf(
             "%s has restarted (%d of %d).%n", node.name(), nodes.indexOf(node) + 1, nodes.size());

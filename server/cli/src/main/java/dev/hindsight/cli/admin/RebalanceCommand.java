@@ -3,6 +3,7 @@ package dev.hindsight.cli.admin;
 import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Time;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
@@ -83,11 +84,10 @@ final class RebalanceCommand extends ChangeCommand {
     ClusterConfig config = reconfiguration.cluster().config();
     List<String> nodes = config.namesWith(Role.REPLICA);
     Map<String, NodeReport> first = reconfiguration.operator().reports(nodes);
-    long start = System.nanoTime();
+    long start = Time.nanos();
     Fiber.sleepNanos(watch.toNanos());
     ReplicaLoad traffic =
-        new ReplicaLoad(
-            first, reconfiguration.operator().reports(nodes), System.nanoTime() - start);
+        new ReplicaLoad(first, reconfiguration.operator().reports(nodes), Time.nanos() - start);
     List<List<String>> groups = config.cells().isEmpty() ? List.of(nodes) : config.cells();
     return groups.stream()
         .map(group -> traffic.balance(layout, group, config.namesWith(Role.GATEWAY), history))

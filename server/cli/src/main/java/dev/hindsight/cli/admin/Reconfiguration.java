@@ -13,6 +13,7 @@ import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.AccessChangeFeed;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.call.OutageGate;
@@ -430,12 +431,12 @@ final class Reconfiguration implements AutoCloseable {
   }
 
   private static void await(String what, Duration limit, BooleanSupplier condition) {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     try (Progress progress = new Progress()) {
       BooleanSupplier shown =
           () -> {
             progress.show(
-                () -> "Waiting for %s (%.0f s)".formatted(what, (System.nanoTime() - start) / 1e9));
+                () -> "Waiting for %s (%.0f s)".formatted(what, (Time.nanos() - start) / 1e9));
             return condition.getAsBoolean();
           };
       if (!Polling.await(limit, shown)) {

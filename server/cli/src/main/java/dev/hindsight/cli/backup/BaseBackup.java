@@ -12,6 +12,7 @@ import dev.hindsight.cli.client.Transfers;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -57,7 +58,7 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
   private Backup save(Path data) throws IOException {
     JsonNode before = listing(client);
     Long last = before.path("retired").asBoolean() ? before.path("version").asLong() : null;
-    long askedMillis = System.currentTimeMillis();
+    long askedMillis = Time.epochMillis();
     Backup manifest;
     // The file comes first, so that a disk which refuses it costs the cluster no export.
     try (OutputStream out =
@@ -99,7 +100,7 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
   }
 
   private Backup describe(Export export, JsonNode before, long askedMillis) throws IOException {
-    long answeredMillis = System.currentTimeMillis();
+    long answeredMillis = Time.epochMillis();
     long version = export.version();
     JsonNode keys =
         Transfers.withRetries(

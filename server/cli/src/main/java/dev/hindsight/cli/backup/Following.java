@@ -1,6 +1,7 @@
 package dev.hindsight.cli.backup;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,7 +25,7 @@ final class Following {
     String trouble = null;
     long pauseMillis = PERIOD_MILLIS;
     while (true) {
-      long beganNanos = System.nanoTime();
+      long beganNanos = Time.nanos();
       try {
         if (!round.get()) {
           return;
@@ -35,8 +36,7 @@ final class Following {
         trouble = null;
         pauseMillis = PERIOD_MILLIS;
         Thread.sleep(
-            Math.max(
-                0, PERIOD_MILLIS - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - beganNanos)));
+            Math.max(0, PERIOD_MILLIS - TimeUnit.NANOSECONDS.toMillis(Time.nanos() - beganNanos)));
       } catch (IOException | UncheckedIOException | HindsightException failure) {
         if (!mayPass.test(failure)) {
           throw failure;

@@ -6,6 +6,7 @@ import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -90,7 +91,7 @@ final class OldPrimary {
   }
 
   private void giveLastWrites(StandbyClient standby) throws IOException {
-    long millis = System.currentTimeMillis();
+    long millis = Time.epochMillis();
     JsonNode listing = BaseBackup.listing(client);
     Head head =
         new Head(listing.required("version").asLong(), millis, 0, 0, 0, Backup.eras(listing));

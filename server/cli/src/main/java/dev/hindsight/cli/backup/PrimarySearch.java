@@ -5,6 +5,7 @@ import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Transfers;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -80,12 +81,12 @@ record PrimarySearch(long era) {
   }
 
   private static JsonNode listing(GatewayClient client, Duration patience) throws IOException {
-    long endNanos = System.nanoTime() + ScaledTime.realNanos(patience);
+    long endNanos = Time.nanos() + ScaledTime.realNanos(patience);
     while (true) {
       try {
         return client.json(client.request("/stores"));
       } catch (IOException | HindsightException failure) {
-        if (!Transfers.mayPass(failure) || System.nanoTime() - endNanos >= 0) {
+        if (!Transfers.mayPass(failure) || Time.nanos() - endNanos >= 0) {
           throw failure;
         }
         Fiber.sleepNanos(ScaledTime.realNanos(PAUSE));

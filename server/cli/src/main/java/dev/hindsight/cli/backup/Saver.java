@@ -5,6 +5,7 @@ import dev.hindsight.cli.client.ChangesAnswer;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
@@ -108,7 +109,7 @@ final class Saver implements AutoCloseable {
           "The backup has a gap, and gets a new base beside what it has: " + gap.getMessage());
       takeBase(eras);
       if (counted) {
-        basesNanos.add(System.nanoTime());
+        basesNanos.add(Time.nanos());
       }
       return false;
     }
@@ -140,10 +141,10 @@ final class Saver implements AutoCloseable {
   }
 
   private void pace(HindsightException gap) {
-    basesNanos.removeIf(nanos -> System.nanoTime() - nanos > TimeUnit.HOURS.toNanos(1));
+    basesNanos.removeIf(nanos -> Time.nanos() - nanos > TimeUnit.HOURS.toNanos(1));
     int surplus = basesNanos.size() - PROMPT_BASES_AN_HOUR;
     if (surplus >= 0
-        && System.nanoTime() - basesNanos.getLast() < FIRST_WAIT_FOR_BASE.toNanos() << surplus) {
+        && Time.nanos() - basesNanos.getLast() < FIRST_WAIT_FOR_BASE.toNanos() << surplus) {
       throw new HindsightException(
           ErrorCode.NOT_READY,
           "after %d bases in an hour, the next comes %d s after the last: %s"

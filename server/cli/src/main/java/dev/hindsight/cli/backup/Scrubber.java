@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,9 +29,9 @@ final class Scrubber implements AutoCloseable {
   private void repeat(IORunnable check) {
     try {
       while (true) {
-        long beganNanos = System.nanoTime();
+        long beganNanos = Time.nanos();
         check.run();
-        Thread.sleep(LEAST_REST.plusNanos(REST_FACTOR * (System.nanoTime() - beganNanos)));
+        Thread.sleep(LEAST_REST.plusNanos(REST_FACTOR * (Time.nanos() - beganNanos)));
       }
     } catch (IOException | RuntimeException failure) {
       // A restore would fail on a file that cannot be read, too.

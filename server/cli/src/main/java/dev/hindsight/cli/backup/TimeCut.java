@@ -1,6 +1,7 @@
 package dev.hindsight.cli.backup;
 
 import dev.hindsight.cli.client.ChangeLine;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.CommitNotes;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
@@ -67,7 +68,7 @@ final class TimeCut {
         "its date, %s, is before an earlier version's".formatted(lastTaken));
     Instant left = firstLeft;
     if (left == null) {
-      require(saved.isBefore(Instant.now().plus(DELAY)), version, "the backup is dated " + saved);
+      require(saved.isBefore(Time.now().plus(DELAY)), version, "the backup is dated " + saved);
       return;
     }
     String next = "the next write is dated " + left;

@@ -2,6 +2,7 @@ package dev.hindsight.cli.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.rdf.EndMark;
 import java.io.BufferedReader;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One answer of {@code /changes}. Reading fails unless it ends with its mark. */
 public final class ChangesAnswer implements AutoCloseable {
-  private final long askedMillis = System.currentTimeMillis();
+  private final long askedMillis = Time.epochMillis();
   private final HttpResponse<InputStream> response;
   private final BufferedReader lines;
   private boolean ended;

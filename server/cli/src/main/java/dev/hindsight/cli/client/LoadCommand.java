@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.rdf.Syntax;
 import dev.hindsight.wire.Fiber;
@@ -103,7 +104,7 @@ public final class LoadCommand implements Callable<Integer> {
         "a patch cannot be loaded along with other kinds of file; load them in turn");
 
     totalBytes = sizeOf(files);
-    long start = System.nanoTime();
+    long start = Time.nanos();
     try (GatewayClient client = gateway.connect();
         progress) {
       if (store != null || graph != null) {
@@ -124,7 +125,7 @@ public final class LoadCommand implements Callable<Integer> {
         }
         Usage.require(!files.contains(Upload.STANDARD_INPUT), "give --store or --graph with -");
         long triples = loadAll(client, LoadPlan.byStore(files, stores));
-        say("In all, %,d triples in %.1f s.".formatted(triples, (System.nanoTime() - start) / 1e9));
+        say("In all, %,d triples in %.1f s.".formatted(triples, (Time.nanos() - start) / 1e9));
       }
     }
     return 0;

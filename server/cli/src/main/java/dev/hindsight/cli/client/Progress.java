@@ -1,5 +1,6 @@
 package dev.hindsight.cli.client;
 
+import dev.hindsight.core.Time;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class Progress implements AutoCloseable {
   private final boolean terminal = onTerminal();
   private final long intervalNanos = terminal ? 100_000_000L : 5_000_000_000L;
-  private long shownAtNanos = System.nanoTime();
+  private long shownAtNanos = Time.nanos();
   private boolean drawn;
   private boolean repeating;
 
@@ -20,8 +21,8 @@ public final class Progress implements AutoCloseable {
   }
 
   public synchronized void show(Supplier<String> text) {
-    if (System.nanoTime() - shownAtNanos >= intervalNanos) {
-      shownAtNanos = System.nanoTime();
+    if (Time.nanos() - shownAtNanos >= intervalNanos) {
+      shownAtNanos = Time.nanos();
       drawn = terminal;
       String line = text.get();
       System.out.print(terminal ? "\r\033[K" + line : line + "\n");

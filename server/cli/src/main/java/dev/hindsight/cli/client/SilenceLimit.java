@@ -1,5 +1,6 @@
 package dev.hindsight.cli.client;
 
+import dev.hindsight.core.Time;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -45,13 +46,12 @@ final class SilenceLimit {
 
   /** A body whose read fails once it has stopped coming. */
   InputStream watch(String path, InputStream body) {
-    long beganNanos = System.nanoTime();
+    long beganNanos = Time.nanos();
     long leastNanos = of(path, 0).toNanos();
     return new FilterInputStream(body) {
       @Override
       public int read(byte[] into, int offset, int length) throws IOException {
-        long nanos =
-            Math.max(leastNanos, Math.min(System.nanoTime() - beganNanos, MOST_EARNED_NANOS));
+        long nanos = Math.max(leastNanos, Math.min(Time.nanos() - beganNanos, MOST_EARNED_NANOS));
         CompletableFuture<Boolean> silent =
             new CompletableFuture<Boolean>().completeOnTimeout(true, nanos, TimeUnit.NANOSECONDS);
         silent.thenAccept(late -> IOUtils.closeQuietly(late ? in : null));

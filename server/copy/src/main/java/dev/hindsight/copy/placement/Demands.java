@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Shape;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.core.Doorkeeper;
+import dev.hindsight.core.Time;
 import dev.hindsight.query.HotReads;
 import dev.hindsight.query.plan.QueryBlocks;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ public final class Demands {
   private volatile long drainedNanos;
 
   public Demands() {
-    this(System.nanoTime());
+    this(Time.nanos());
   }
 
   /** As if a planner had last asked at that time. */
@@ -99,7 +100,7 @@ public final class Demands {
 
   /** For how long no planner has asked for the traffic. */
   long nanosUndrained() {
-    return System.nanoTime() - drainedNanos;
+    return Time.nanos() - drainedNanos;
   }
 
   /** What the shapes with the most queries need, the busiest first. */
@@ -114,7 +115,7 @@ public final class Demands {
 
   /** The queries since it was last called. */
   synchronized NeedCounts drain() {
-    drainedNanos = System.nanoTime();
+    drainedNanos = Time.nanos();
     NeedCounts traffic = new NeedCounts();
     for (Entry entry : entries.asMap().values()) {
       ShapeDemand demand = entry.demand;

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.access;
 
+import dev.hindsight.core.Time;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ public record Caller(
   }
 
   public void requireUnexpired() {
-    if (end != null && !Instant.now().isBefore(end)) {
+    if (end != null && !Time.now().isBefore(end)) {
       throw Callers.unauthenticated("the token expired at " + end);
     }
   }

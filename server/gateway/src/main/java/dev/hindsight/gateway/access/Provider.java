@@ -13,10 +13,10 @@ import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.LedgerClient;
 import java.text.ParseException;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +42,7 @@ final class Provider {
 
   Provider(SignOn signOn, LedgerClient ledger, LongAdder failedFetches) {
     this.signOn = signOn;
-    keys = new ProviderKeys(signOn.issuer(), ledger, InstantSource.system(), failedFetches);
+    keys = new ProviderKeys(signOn.issuer(), ledger, Time::now, failedFetches);
   }
 
   /** Begins to fetch the keys if they are due. If that fails, the next user is told. */

@@ -10,6 +10,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.LedgerClient;
 import java.io.IOException;
@@ -93,7 +94,7 @@ final class ProviderKeys {
   private final LongAdder failedFetches;
   private @Nullable Fetched own;
   private @Nullable String storedThen;
-  private long triedNanos = System.nanoTime() - BETWEEN_RETRIES.toNanos();
+  private long triedNanos = Time.nanos() - BETWEEN_RETRIES.toNanos();
   private CompletableFuture<?> fetching = CompletableFuture.completedFuture(null);
   private List<String> parsedTexts = List.of();
   private JWKSet parsed = new JWKSet();
@@ -116,8 +117,7 @@ final class ProviderKeys {
     }
     CompletableFuture<?> fetch =
         known.isWithin(DUE, clock) ? fetching : fetchAfter(BETWEEN_RETRIES);
-    boolean isDown =
-        problem != null && System.nanoTime() - triedNanos < 2 * BETWEEN_RETRIES.toNanos();
+    boolean isDown = problem != null && Time.nanos() - triedNanos < 2 * BETWEEN_RETRIES.toNanos();
     return known.isWithin(FRESH, clock) || isDown
         ? CompletableFuture.completedFuture(parse(known))
         : fetch.thenApply(_ -> best());
@@ -176,7 +176,7 @@ final class ProviderKeys {
 
   /** The fetch under way, or a new one if the last ended so long ago. It never fails. */
   private CompletableFuture<?> fetchAfter(Duration pause) {
-    if (fetching.isDone() && System.nanoTime() - triedNanos >= pause.toNanos()) {
+    if (fetching.isDone() && Time.nanos() - triedNanos >= pause.toNanos()) {
       CompletableFuture<Fetched> answer = new CompletableFuture<>();
       Thread fetcher = Thread.startVirtualThread(() -> fetchInto(answer));
       fetching =
@@ -202,7 +202,7 @@ final class ProviderKeys {
   }
 
   private synchronized CompletableFuture<Long> note(Throwable failure) {
-    triedNanos = System.nanoTime();
+    triedNanos = Time.nanos();
     failedFetches.increment();
     String reason = Objects.toString(failure.getMessage(), "it does not answer");
     if (!reason.equals(problem)) {
@@ -213,7 +213,7 @@ final class ProviderKeys {
   }
 
   private synchronized CompletableFuture<Long> keep(Fetched fetched) {
-    triedNanos = System.nanoTime();
+    triedNanos = Time.nanos();
     problem = null;
     own = fetched;
     storedThen = storedText();

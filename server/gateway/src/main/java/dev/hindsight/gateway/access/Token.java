@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.access;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.http.Json;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -71,7 +72,7 @@ record Token(
   }
 
   boolean hasExpired() {
-    return endSecond != null && System.currentTimeMillis() / 1000 >= endSecond;
+    return endSecond != null && Time.epochMillis() / 1000 >= endSecond;
   }
 
   String end() {

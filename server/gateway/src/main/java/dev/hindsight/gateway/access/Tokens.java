@@ -9,11 +9,11 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.LastingSettings;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -164,7 +164,7 @@ public final class Tokens {
         .filter(store -> !store.equals(Grant.EVERY_STORE))
         .forEach(store -> rights.writableStore(catalog.layout(), store));
     rights.require(covers(rights, grant, catalog), "administer those stores");
-    Long end = order.endSecond(Instant.now());
+    Long end = order.endSecond(Time.now());
     Token parent = find(caller.identity(), catalog);
     if (parent != null) {
       requireWithin(

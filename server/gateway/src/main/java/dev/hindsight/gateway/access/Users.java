@@ -4,10 +4,10 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.ledger.LedgerClient;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -77,7 +77,7 @@ final class Users {
   }
 
   private static boolean hasEnded(Provider.User user) {
-    return !Instant.now().isBefore(user.end());
+    return !Time.now().isBefore(user.end());
   }
 
   private synchronized Provider providerOf(SignOn signOn) {

@@ -2,7 +2,10 @@ package dev.hindsight.gateway.admission;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Clock;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Permits.Capacity;
+import dev.hindsight.wire.LoopClock;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.IdentityHashMap;
@@ -74,22 +77,22 @@ public final class Admission {
 
   private final IdentityHashMap<EventExecutor, LoopResources> loops = new IdentityHashMap<>();
   private final Clients clients = new Clients();
-  private final WriteGate writes = new WriteGate(System.nanoTime());
+  private final WriteGate writes = new WriteGate(Time.nanos());
   private final SnapshotDelay snapshots = new SnapshotDelay();
   private final Map<Integer, Permits> storeLoads = new ConcurrentHashMap<>();
-  private final Permits.Clock clock;
+  private final Clock clock;
   private final Permits parsers;
   private final Permits memory;
   private final Permits allLoads;
   private final Permits stranded;
   private final List<Permits> rivals;
-  private volatile long strainedNanos = System.nanoTime() - LATELY_NANOS;
+  private volatile long strainedNanos = Time.nanos() - LATELY_NANOS;
 
   /** {@code isDown} asks whether the store of some id is down. It is quick, and does not fail. */
   public Admission(EventExecutorGroup group, IntFunction<CompletableFuture<Boolean>> isDown) {
     commitLags = new CommitLags(isDown);
     group.forEach(loop -> loops.put(loop, new LoopResources(loop, clients)));
-    clock = clockOf(group.next());
+    clock = LoopClock.of(group.next());
     parsers = new Permits("long texts", PARSING, clock);
     memory = new Permits("large requests", MEMORY, clock);
     allLoads = new Permits("bulk loads", ALL_LOADS, clock);
@@ -161,28 +164,14 @@ public final class Admission {
 
   /** Whether light requests have lately been refused. */
   public boolean isStrained() {
-    return System.nanoTime() - strainedNanos < LATELY_NANOS;
+    return Time.nanos() - strainedNanos < LATELY_NANOS;
   }
 
   void strained() {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     // Seldom, since all loops read it.
     if (now - strainedNanos > LATELY_NANOS / 20) {
       strainedNanos = now;
     }
-  }
-
-  static Permits.Clock clockOf(EventExecutor loop) {
-    return new Permits.Clock() {
-      @Override
-      public long nanos() {
-        return System.nanoTime();
-      }
-
-      @Override
-      public void after(long nanos, Runnable task) {
-        loop.schedule(task, nanos, TimeUnit.NANOSECONDS);
-      }
-    };
   }
 }

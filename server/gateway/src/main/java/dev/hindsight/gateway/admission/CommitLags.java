@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -63,7 +64,7 @@ final class CommitLags {
 
   /** Runs a commit. {@code stores} is a mask, here and below. */
   long timed(long stores, Supplier<Long> commit) {
-    long beganNanos = System.nanoTime();
+    long beganNanos = Time.nanos();
     began(stores, beganNanos);
     try {
       long version = commit.get();
@@ -75,7 +76,7 @@ final class CommitLags {
       }
       throw failure;
     } finally {
-      ended(stores, beganNanos, System.nanoTime());
+      ended(stores, beganNanos, Time.nanos());
     }
   }
 
@@ -102,7 +103,7 @@ final class CommitLags {
     if (reached) {
       within(stores).forEach(lag -> lag.failing = false);
     } else {
-      lags.computeIfAbsent(stores, _ -> new Lag(System.nanoTime())).failing = true;
+      lags.computeIfAbsent(stores, _ -> new Lag(Time.nanos())).failing = true;
     }
   }
 
@@ -128,7 +129,7 @@ final class CommitLags {
   }
 
   private boolean isAnyDown(long stores) {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     List<Inquiry> asked = new ArrayList<>();
     for (long rest = stores; rest != 0; rest &= rest - 1) {
       asked.add(

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.admission;
 
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission.Kind;
 import dev.hindsight.gateway.admission.Permits.Permit;
 import dev.hindsight.query.Congestion;
@@ -94,7 +95,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     allowedNanos = leftNanos;
     queueClock = Fiber.queueClock();
     Fiber.join(shareOf(as));
-    shareOf(as).admitted(System.nanoTime());
+    shareOf(as).admitted(Time.nanos());
     Fiber.endWithin(leftNanos);
     clientQueues.client().requests.increment();
     kind = as;
@@ -110,7 +111,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   }
 
   private void judge(Kind of, long leftNanos) {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     try {
       if (!isRefusable()) {
         resources.judgeOld(shareOf(of), leftNanos, now);
@@ -175,7 +176,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   private Permit takeCommitPermit(CommitLags lags, long stores) {
     try {
       if (isRefusable()) {
-        long now = System.nanoTime();
+        long now = Time.nanos();
         resources.lag.judge(
             new LoadShedder.QueueEstimate(0, 0, 0, lags.nanos(stores, now)),
             false,
@@ -265,7 +266,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     judgedAsSlow = true;
     if (first && kind != null && !resources.hasOneInHand() && isRefusable() && !isAnswering()) {
       try {
-        resources.judgeSlow(shareOf(kind), leftNanos(), System.nanoTime());
+        resources.judgeSlow(shareOf(kind), leftNanos(), Time.nanos());
       } catch (Refusal refusal) {
         throw admission.snapshots().explain(refusal);
       }
@@ -402,7 +403,7 @@ public abstract class Job implements Congestion, AutoCloseable {
       stores.close();
     }
     if (kind != null) {
-      long now = System.nanoTime();
+      long now = Time.nanos();
       resources.count(kind, false, -1);
       resources.spacing.served(now);
       kind = null;

@@ -1,8 +1,11 @@
 package dev.hindsight.gateway.admission;
 
+import dev.hindsight.core.Clock;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Permits.Capacity;
 import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.LoopBacklog;
+import dev.hindsight.wire.LoopClock;
 import dev.hindsight.wire.RunQueue;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
@@ -37,7 +40,7 @@ final class LoopResources {
   private final LoadShedder slow = new LoadShedder("slow requests", Admission.WAIT_SHARE, true);
   final LoadShedder lag =
       new LoadShedder("writes to the same store", 2 * Admission.WAIT_SHARE, false);
-  final RefusalSpacing spacing = new RefusalSpacing(System.nanoTime());
+  final RefusalSpacing spacing = new RefusalSpacing(Time.nanos());
   final Permits heavy;
   final Permits commits;
 
@@ -46,7 +49,7 @@ final class LoopResources {
       new AtomicIntegerArray(Math.max(32, 2 * Admission.Kind.values().length));
 
   private final Clients clients;
-  private final Permits.Clock clock;
+  private final Clock clock;
   private final Map<String, Permits> stores = new HashMap<>();
   private final LinkedHashMap<Object, ClientQueues> seats = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -55,7 +58,7 @@ final class LoopResources {
   LoopResources(EventExecutor loop, Clients clients) {
     this.loop = loop;
     this.clients = clients;
-    clock = Admission.clockOf(loop);
+    clock = LoopClock.of(loop);
     heavy = new Permits("heavy queries", HEAVY, clock);
     commits = new Permits("writes", COMMITS, clock);
   }

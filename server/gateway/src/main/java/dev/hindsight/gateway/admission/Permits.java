@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import dev.hindsight.core.Clock;
 import dev.hindsight.core.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,13 +18,6 @@ import org.jspecify.annotations.Nullable;
  * only if it can no longer end in time. For any thread.
  */
 public final class Permits {
-  /** Time, so that a simulation can stand in for it. */
-  public interface Clock {
-    long nanos();
-
-    void after(long nanos, Runnable task);
-  }
-
   /**
    * What a resource can take.
    *

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.admission;
 
 import dev.hindsight.core.Refusal;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Permits.Permit;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.wire.Fiber;
@@ -137,7 +138,7 @@ public final class QueryRuns {
   }
 
   private double heavySpeed() {
-    return Math.min(job.cores(), RunQueue.of(resources.loop).longShare(System.nanoTime()));
+    return Math.min(job.cores(), RunQueue.of(resources.loop).longShare(Time.nanos()));
   }
 
   /**

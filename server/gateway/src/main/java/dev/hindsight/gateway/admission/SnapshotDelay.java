@@ -2,6 +2,7 @@ package dev.hindsight.gateway.admission;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -30,14 +31,14 @@ public final class SnapshotDelay {
   private volatile boolean asking;
 
   /** About when a snapshot last came. */
-  private volatile long reachedNanos = System.nanoTime();
+  private volatile long reachedNanos = Time.nanos();
 
   private volatile boolean lost;
   private volatile long lostNanos;
 
   /** Hears whether a snapshot came, or failed because the ledger is away. */
   private void reached(boolean reached) {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     if (!reached) {
       lostNanos = now;
     } else if (now - reachedNanos > SLOW_NANOS / 2) {
@@ -55,7 +56,7 @@ public final class SnapshotDelay {
   }
 
   private boolean isLost() {
-    return lost && System.nanoTime() - lostNanos < LOST_NANOS;
+    return lost && Time.nanos() - lostNanos < LOST_NANOS;
   }
 
   /** Queues fill with requests that wait for a ledger which is away, and that is no overload. */
@@ -72,7 +73,7 @@ public final class SnapshotDelay {
    */
   public <T> T timed(
       Supplier<T> wait, BooleanSupplier gaveUp, Supplier<CompletableFuture<?>> snapshots) {
-    long sinceNanos = System.nanoTime();
+    long sinceNanos = Time.nanos();
     try {
       T snapshot = wait.get();
       reached(true);
@@ -84,7 +85,7 @@ public final class SnapshotDelay {
       }
       throw failure;
     } finally {
-      long now = System.nanoTime();
+      long now = Time.nanos();
       if (now - sinceNanos > SLOW_NANOS && probing.compareAndSet(false, true)) {
         probe(gaveUp.getAsBoolean() ? sinceNanos : now, snapshots);
       }
@@ -92,19 +93,19 @@ public final class SnapshotDelay {
   }
 
   private void probe(long sinceNanos, Supplier<CompletableFuture<?>> snapshots) {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     askedNanos = sinceNanos;
     asking = true;
     snapshots
         .get()
         .whenComplete(
             (_, failure) -> {
-              long took = System.nanoTime() - start;
+              long took = Time.nanos() - start;
               // A ledger that is down is not overloaded, and requests should say so.
               if (failure == null && took > SLOW_NANOS) {
                 delayNanos = Math.min(lastNanos, took);
                 lastNanos = took;
-                probe(System.nanoTime(), snapshots);
+                probe(Time.nanos(), snapshots);
               } else {
                 delayNanos = 0;
                 lastNanos = 0;
@@ -116,6 +117,6 @@ public final class SnapshotDelay {
 
   /** 0 while snapshots come quickly. A stall is expected to last as long again. */
   long nanos() {
-    return asking ? Math.max(delayNanos, System.nanoTime() - askedNanos) : 0;
+    return asking ? Math.max(delayNanos, Time.nanos() - askedNanos) : 0;
   }
 }

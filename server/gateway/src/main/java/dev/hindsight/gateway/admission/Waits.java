@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import dev.hindsight.core.Time;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -19,12 +20,12 @@ final class Waits {
 
   /** All of them so far, with any that is under way. */
   long nanos() {
-    return waiting ? System.nanoTime() - waitingSince : countedNanos + queuedNanos.getAsLong();
+    return waiting ? Time.nanos() - waitingSince : countedNanos + queuedNanos.getAsLong();
   }
 
   /** Reads a clock that stands still while the request waits. */
   long mark() {
-    return waiting ? waitingSince : System.nanoTime() - nanos();
+    return waiting ? waitingSince : Time.nanos() - nanos();
   }
 
   /** Counts all the time since a {@link #mark} as a wait. */

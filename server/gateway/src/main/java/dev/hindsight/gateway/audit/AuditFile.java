@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.Time;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,7 +53,7 @@ record AuditFile(Path path, long maxBytes, int kept, LongUnaryOperator room) {
     long early = 0;
     for (; files > kept; files--) {
       File oldest = aged(files - 1).toFile();
-      if (System.currentTimeMillis() - oldest.lastModified() < LEAST_AGE.toMillis()) {
+      if (Time.epochMillis() - oldest.lastModified() < LEAST_AGE.toMillis()) {
         if (taken <= limit) {
           break;
         }

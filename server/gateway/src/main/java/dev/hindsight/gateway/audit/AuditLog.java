@@ -2,9 +2,10 @@ package dev.hindsight.gateway.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.writer.protocol.Timers;
+import dev.hindsight.wire.LoopClock;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,7 +74,7 @@ public final class AuditLog implements AutoCloseable {
     CompletableFuture<Void> done = enqueue(lineOf(fields));
     if (!stuck) {
       Runnable cancel =
-          Timers.SYSTEM.afterMillis(
+          LoopClock.CALLERS.afterMillis(
               PATIENCE.toMillis(),
               () -> {
                 if (!done.isDone()) {
@@ -94,7 +95,7 @@ public final class AuditLog implements AutoCloseable {
 
   private static byte[] lineOf(Map<String, ?> fields) {
     Map<String, Object> line =
-        Json.object("time", Instant.ofEpochMilli(System.currentTimeMillis()).toString());
+        Json.object("time", Instant.ofEpochMilli(Time.epochMillis()).toString());
     line.putAll(fields);
     return (new String(Json.write(line), UTF_8) + "\n").getBytes(UTF_8);
   }
@@ -104,7 +105,7 @@ public final class AuditLog implements AutoCloseable {
   }
 
   private CompletableFuture<Void> enqueue(byte[] line) {
-    Event event = new Event(System.nanoTime(), line, new CompletableFuture<>());
+    Event event = new Event(Time.nanos(), line, new CompletableFuture<>());
     if (waitingBytes.addAndGet(line.length) > MAX_WAITING_BYTES) {
       waitingBytes.addAndGet(-line.length);
       lost.incrementAndGet();
@@ -145,17 +146,15 @@ public final class AuditLog implements AutoCloseable {
   /** The events that wait for a disk which has stopped answering. */
   public int overdue() {
     Event first = waiting.peek();
-    return first != null && System.nanoTime() - first.nanos() >= PATIENCE.toNanos()
-        ? waiting.size()
-        : 0;
+    return first != null && Time.nanos() - first.nanos() >= PATIENCE.toNanos() ? waiting.size() : 0;
   }
 
   private void run() {
-    long minuteStart = System.nanoTime();
+    long minuteStart = Time.nanos();
     while (!closed) {
       LockSupport.parkNanos(PAUSE.toNanos());
-      if (System.nanoTime() - minuteStart > TimeUnit.MINUTES.toNanos(1)) {
-        minuteStart = System.nanoTime();
+      if (Time.nanos() - minuteStart > TimeUnit.MINUTES.toNanos(1)) {
+        minuteStart = Time.nanos();
         refusals.reset().forEach(this::add);
       }
       write();

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Region;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Limits;
 import dev.hindsight.gateway.access.Right;
@@ -283,7 +284,7 @@ public final class Call implements AutoCloseable {
     if (mayRefuse()) {
       admission
           .writes()
-          .check(reads, visibleStores(), admission.isStrained(), timeoutNanos(), System.nanoTime());
+          .check(reads, visibleStores(), admission.isStrained(), timeoutNanos(), Time.nanos());
     }
   }
 
@@ -395,7 +396,7 @@ public final class Call implements AutoCloseable {
     if (watch != null) {
       watch.close();
     }
-    if (loggedIfSlow && System.nanoTime() - exchange.arrivalNanos() > SlowCalls.SLOW_NANOS) {
+    if (loggedIfSlow && Time.nanos() - exchange.arrivalNanos() > SlowCalls.SLOW_NANOS) {
       backend.running().slow().add(this, text);
     }
     job.close();

@@ -4,6 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Job;
 import dev.hindsight.gateway.admission.Permits;
@@ -54,7 +55,7 @@ public final class CallJob extends Job {
 
   /** Runs the wait for a snapshot. */
   <T> T awaitLedger(Supplier<T> wait) {
-    askedLedgerNanos = System.nanoTime();
+    askedLedgerNanos = Time.nanos();
     lacksSnapshot = true;
     T snapshot = waitForOthers(wait);
     lacksSnapshot = false;
@@ -67,7 +68,7 @@ public final class CallJob extends Job {
       return null;
     }
     return lacksSnapshot
-            && System.nanoTime() - askedLedgerNanos > timeoutNanos / 2
+            && Time.nanos() - askedLedgerNanos > timeoutNanos / 2
             && admission.snapshots().isSilentSince(askedLedgerNanos)
         ? new HindsightException(
             ErrorCode.LEDGER_UNREACHABLE, "the ledger did not answer within the request's timeout")
@@ -97,7 +98,7 @@ public final class CallJob extends Job {
 
   @Override
   public long leftNanos() {
-    return timeoutNanos - (System.nanoTime() - exchange.arrivalNanos());
+    return timeoutNanos - (Time.nanos() - exchange.arrivalNanos());
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.LedgerClient;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -29,7 +30,7 @@ public final class HandoverLease {
   private static final Duration WAIT = TERM.plusSeconds(1);
 
   private final LedgerClient ledger;
-  private volatile long endNanos = System.nanoTime();
+  private volatile long endNanos = Time.nanos();
   private @Nullable CompletableFuture<Boolean> expiry;
 
   public HandoverLease(LedgerClient ledger) {
@@ -46,7 +47,7 @@ public final class HandoverLease {
   /** Fails if another cluster may have newer data than this snapshot. */
   public void requireCurrent(Catalog snapshot) {
     if (Standby.hasHandedOver(snapshot)
-        && !(Standby.LEASED.equals(Standby.of(snapshot)) && System.nanoTime() - endNanos < 0)) {
+        && !(Standby.LEASED.equals(Standby.of(snapshot)) && Time.nanos() - endNanos < 0)) {
       throw new HindsightException(
           ErrorCode.STANDBY,
           "%s; use the promoted cluster, or read what this one last held with version=%d"

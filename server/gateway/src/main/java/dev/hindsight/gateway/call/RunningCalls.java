@@ -2,6 +2,7 @@ package dev.hindsight.gateway.call;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -88,7 +89,7 @@ public final class RunningCalls {
 
   /** The snapshots that the calls of at least this age read. */
   List<Catalog> snapshotsReadFor(Duration least) {
-    long arrivedBy = System.nanoTime() - ScaledTime.realNanos(least);
+    long arrivedBy = Time.nanos() - ScaledTime.realNanos(least);
     return calls().stream()
         .filter(call -> call.exchange().arrivalNanos() - arrivedBy <= 0)
         .flatMap(call -> Stream.ofNullable(call.queries().queried()))

@@ -1,7 +1,7 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +26,7 @@ public final class SlowCalls {
   private record Slow(String owner, Map<String, Object> entry) {}
 
   private final ArrayDeque<Slow> newestFirst = new ArrayDeque<>();
-  private long lastNanos = System.nanoTime() - SPACING_NANOS;
+  private long lastNanos = Time.nanos() - SPACING_NANOS;
 
   /** For the call's own fiber, as it ends. At most ten are noted in a second. */
   void add(Call call, String text) {
@@ -49,14 +49,14 @@ public final class SlowCalls {
     Map<String, Object> entry = call.describe();
     entry.remove("state");
     entry.put("text", text.substring(0, Math.min(text.length(), KEPT_CHARACTERS)));
-    entry.put("ended", Instant.now().toString());
+    entry.put("ended", Time.now().toString());
     entry.put("waitingSeconds", waitingMillis / 1000.0);
     entry.put("cpuSeconds", cpuMillis / 1000.0);
     keep(new Slow(call.caller().identity(), entry));
   }
 
   private synchronized boolean isDue() {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     boolean due = now - lastNanos >= SPACING_NANOS;
     lastNanos = due ? now : lastNanos;
     return due;

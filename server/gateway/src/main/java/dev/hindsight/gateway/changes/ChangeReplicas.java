@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -69,7 +70,7 @@ final class ChangeReplicas {
                   request,
                   round == 0 ? FIRST_PATIENCE_MILLIS : PATIENCE_MILLIS));
         } catch (HindsightException failure) {
-          failedNanos.put(node, System.nanoTime());
+          failedNanos.put(node, Time.nanos());
           waiting.heard(node, failure);
           if (failure.code() == ErrorCode.VERSION_GONE) {
             nodes.remove(node);
@@ -100,7 +101,7 @@ final class ChangeReplicas {
 
   /** The same for each page of a shard, so that a replica goes on where it was. */
   private List<String> inOrder(Shard shard) {
-    failedNanos.values().removeIf(nanos -> System.nanoTime() - nanos > SHUNNED_NANOS);
+    failedNanos.values().removeIf(nanos -> Time.nanos() - nanos > SHUNNED_NANOS);
     Set<String> shunned = Set.copyOf(failedNanos.keySet());
     List<String> nodes = new ArrayList<>(shard.nodes());
     Collections.rotate(nodes, shard.id());

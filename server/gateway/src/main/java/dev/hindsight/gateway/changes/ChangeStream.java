@@ -9,6 +9,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
@@ -153,7 +154,7 @@ public final class ChangeStream {
   /** It looks only at what the gateway hears anyway. */
   private void awaitWrite(Exchange exchange, Range range, long millis) {
     long endNanos = exchange.arrivalNanos() + TimeUnit.MILLISECONDS.toNanos(millis);
-    for (long left; (left = endNanos - System.nanoTime()) > 0 && !exchange.isDraining(); ) {
+    for (long left; (left = endNanos - Time.nanos()) > 0 && !exchange.isDraining(); ) {
       Fiber.sleepNanos(Math.min(left, PACE_NANOS));
       exchange.check();
       recent.want();

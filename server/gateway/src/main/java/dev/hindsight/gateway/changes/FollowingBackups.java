@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -55,7 +56,7 @@ final class FollowingBackups {
   }
 
   private synchronized boolean isDue(long backup) {
-    long now = System.nanoTime();
+    long now = Time.nanos();
     toldNanos.values().removeIf(told -> now - told > TimeUnit.MILLISECONDS.toNanos(PAUSE_MILLIS));
     return toldNanos.size() < MOST && toldNanos.putIfAbsent(backup, now) == null;
   }

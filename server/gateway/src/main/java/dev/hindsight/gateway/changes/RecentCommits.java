@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.LoggedChange;
@@ -42,11 +43,11 @@ final class RecentCommits implements CommitListener {
   private long after;
   private long through;
   private long bytes;
-  private volatile long wantedNanos = System.nanoTime();
+  private volatile long wantedNanos = Time.nanos();
 
   /** Has records kept for another while. */
   void want() {
-    wantedNanos = System.nanoTime();
+    wantedNanos = Time.nanos();
   }
 
   @Override
@@ -64,7 +65,7 @@ final class RecentCommits implements CommitListener {
 
   @Override
   public void blockEnded(Catalog catalog) {
-    if (System.nanoTime() - wantedNanos > WANTED_NANOS) {
+    if (Time.nanos() - wantedNanos > WANTED_NANOS) {
       jumped(catalog);
     }
   }

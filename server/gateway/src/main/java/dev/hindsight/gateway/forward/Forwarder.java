@@ -14,6 +14,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Refusal;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.CallParser;
@@ -93,7 +94,7 @@ public final class Forwarder {
   private final List<LongAdder> outcomes =
       Stream.of(Outcome.values()).map(_ -> new LongAdder()).toList();
   private final RightsStamp stamp = new RightsStamp();
-  private volatile long refreshedNanos = System.nanoTime();
+  private volatile long refreshedNanos = Time.nanos();
 
   public Forwarder(
       NettyNetwork network,
@@ -166,8 +167,8 @@ public final class Forwarder {
     Reply reply = asked.on(known, own);
     if (reply != null
         && reply.version > known.version()
-        && System.nanoTime() - refreshedNanos > REFRESH_NANOS) {
-      refreshedNanos = System.nanoTime();
+        && Time.nanos() - refreshedNanos > REFRESH_NANOS) {
+      refreshedNanos = Time.nanos();
       backend.ledger().snapshot();
     }
     return reply;
@@ -264,11 +265,11 @@ public final class Forwarder {
         }
         tried.add(seat.holder);
         own.sent();
-        long sentNanos = System.nanoTime();
+        long sentNanos = Time.nanos();
         long mark = call.job().mark();
         Decoder in = ask(seat.holder, kind, call, forward);
         Outcome outcome = in == null ? Outcome.FAILED : in.oneOf(Outcome.values());
-        long nowNanos = System.nanoTime();
+        long nowNanos = Time.nanos();
         // A quick refusal must not attract more.
         seat.holder.took(
             outcome == Outcome.REFUSED ? Long.MAX_VALUE : nowNanos - sentNanos, nowNanos);

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.forward;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.ArrayList;
@@ -41,9 +42,9 @@ final class HolderLink {
   private int silentTicks;
   private boolean silent;
   private boolean pinging;
-  private long pingedNanos = System.nanoTime() - PING_GAP_NANOS;
+  private long pingedNanos = Time.nanos() - PING_GAP_NANOS;
   private double meanNanos = 10e6;
-  private long timedNanos = System.nanoTime();
+  private long timedNanos = Time.nanos();
 
   HolderLink(String name, Network network) {
     this.name = name;
@@ -122,7 +123,7 @@ final class HolderLink {
   private void ping() {
     if (!pinging) {
       pinging = true;
-      pingedNanos = System.nanoTime();
+      pingedNanos = Time.nanos();
       network
           .call(name, Service.FORWARD, PING, PING_MILLIS)
           .whenComplete(

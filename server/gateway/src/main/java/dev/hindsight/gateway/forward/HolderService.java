@@ -10,6 +10,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Job;
 import dev.hindsight.gateway.call.Backend;
@@ -110,7 +111,7 @@ public final class HolderService implements Network.Handler {
           forward.client().key(),
           forward.client()::name,
           forward.client().cores());
-      arrivalNanos = System.nanoTime() - ageNanos;
+      arrivalNanos = Time.nanos() - ageNanos;
       this.kind = kind;
       this.deadline = deadline;
       this.forward = forward;
@@ -211,7 +212,7 @@ public final class HolderService implements Network.Handler {
 
     @Override
     protected boolean isRefusable() {
-      return System.nanoTime() - arrivalNanos <= Admission.REFUSABLE_NANOS;
+      return Time.nanos() - arrivalNanos <= Admission.REFUSABLE_NANOS;
     }
 
     @Override

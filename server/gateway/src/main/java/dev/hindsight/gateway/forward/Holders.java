@@ -2,6 +2,7 @@ package dev.hindsight.gateway.forward;
 
 import dev.hindsight.copy.placement.Group;
 import dev.hindsight.copy.placement.Groups;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Network;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ final class Holders {
   /** A holder as a member of one group. */
   static final class Seat {
     final HolderLink holder;
-    private long restUntilNanos = System.nanoTime();
+    private long restUntilNanos = Time.nanos();
 
     private Seat(HolderLink holder) {
       this.holder = holder;
@@ -46,14 +47,14 @@ final class Holders {
 
     /** Notes that it does not have the group's copy just now. */
     void uncovered() {
-      restUntilNanos = System.nanoTime() + UNCOVERED_NANOS;
+      restUntilNanos = Time.nanos() + UNCOVERED_NANOS;
     }
 
     /**
      * One that answers pings but is slow to fail, as without the ledger, should delay few queries.
      */
     void failedAfter(long nanos) {
-      restUntilNanos = System.nanoTime() + Math.min(MOST_REST_NANOS, 4 * nanos);
+      restUntilNanos = Time.nanos() + Math.min(MOST_REST_NANOS, 4 * nanos);
     }
 
     private boolean isOpen(List<HolderLink> tried, long nowNanos) {
@@ -90,7 +91,7 @@ final class Holders {
       groups = now;
       seats = now.all().stream().map(this::seatsOf).toArray(Seat[][]::new);
     }
-    long nowNanos = System.nanoTime();
+    long nowNanos = Time.nanos();
     Seat first = draw(covering, tried, null, nowNanos);
     Seat second = first == null ? null : draw(covering, tried, first.holder, nowNanos);
     return first == null || second == null || first.holder.waiting() <= second.holder.waiting()
@@ -132,7 +133,7 @@ final class Holders {
         return null;
       }
       Seat seat = ofOwners.computeIfAbsent(name, this::newSeat);
-      if (seat.isOpen(tried, System.nanoTime())) {
+      if (seat.isOpen(tried, Time.nanos())) {
         return seat;
       }
     }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.copy.placement.Groups;
+import dev.hindsight.core.Time;
 import dev.hindsight.query.Query;
 import dev.hindsight.views.Views;
 import java.time.Duration;
@@ -43,7 +44,7 @@ final class Panels {
   List<String> ownersOf(Query query, boolean covered, Groups groups, int[] covering) {
     return covered && !views.wouldKeep(query)
         ? List.of()
-        : of(query.shape()).inTurn(groups, covering, query.parameters(), System.nanoTime());
+        : of(query.shape()).inTurn(groups, covering, query.parameters(), Time.nanos());
   }
 
   void heard(Shape shape, Owners.Verdict verdict) {
@@ -51,12 +52,12 @@ final class Panels {
       Owners owners =
           verdict == Owners.Verdict.FROM_VIEW ? of(shape) : byShape.getIfPresent(shape.id());
       if (owners != null) {
-        owners.heard(verdict, System.nanoTime());
+        owners.heard(verdict, Time.nanos());
       }
     }
   }
 
   private Owners of(Shape shape) {
-    return byShape.get(shape.id(), id -> new Owners(id, System.nanoTime()));
+    return byShape.get(shape.id(), id -> new Owners(id, Time.nanos()));
   }
 }

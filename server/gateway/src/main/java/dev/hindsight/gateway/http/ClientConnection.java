@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -59,7 +60,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   final Channel channel;
   final ConnectionTimer timer;
-  long refusedNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
+  long refusedNanos = Time.nanos() - TimeUnit.DAYS.toNanos(1);
   long answeredNanos = refusedNanos;
 
   private final ConnectionMemory memory;
@@ -98,7 +99,7 @@ final class ClientConnection extends ChannelDuplexHandler {
       Consumer<Exchange> handler) {
     this.flushes = flushes;
     this.lag = lag;
-    unacceptedNanos = listenerLag.nanos(System.nanoTime());
+    unacceptedNanos = listenerLag.nanos(Time.nanos());
     this.channel = channel;
     timer = new ConnectionTimer(channel.eventLoop());
     this.memory = memory;
@@ -148,8 +149,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private void take(Object message) {
     if (message instanceof HttpRequest request && !closing) {
-      current =
-          new Exchange(this, request, Math.max(unacceptedNanos, lag.nanos(System.nanoTime())));
+      current = new Exchange(this, request, Math.max(unacceptedNanos, lag.nanos(Time.nanos())));
       unacceptedNanos = 0;
       started = false;
       handled = false;
@@ -228,7 +228,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   private void retire(Exchange exchange) {
     watchUnread(exchange.recipient());
     handled = true;
-    answeredNanos = System.nanoTime();
+    answeredNanos = Time.nanos();
     proceed();
     adjustReading();
   }
@@ -322,10 +322,10 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   /** Waits to see whether the current request is followed by something that is no request. */
   boolean hasTrailingBytes() {
-    long start = System.nanoTime();
+    long start = Time.nanos();
     do {
       Fiber.sleepNanos(STRAGGLER_NANOS);
-    } while (pipelined.isEmpty() && memory.isMidLine() && System.nanoTime() - start < LINE_NANOS);
+    } while (pipelined.isEmpty() && memory.isMidLine() && Time.nanos() - start < LINE_NANOS);
     return pipelined.peek() instanceof HttpRequest next
         ? next.decoderResult().isFailure()
         : memory.isMidLine();

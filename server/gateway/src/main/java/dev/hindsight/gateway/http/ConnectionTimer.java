@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.http;
 
+import dev.hindsight.core.Time;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +21,7 @@ final class ConnectionTimer {
     this.loop = loop;
   }
 
-  /** Replaces the task. The time is by {@link System#nanoTime}. */
+  /** Replaces the task. The time is by {@link Time#nanos}. */
   void set(long nanos, Runnable onTime) {
     task = onTime;
     dueNanos = nanos;
@@ -46,13 +47,13 @@ final class ConnectionTimer {
       alarm.cancel(false);
     }
     alarmNanos = dueNanos;
-    alarm = loop.schedule(this::ring, dueNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    alarm = loop.schedule(this::ring, dueNanos - Time.nanos(), TimeUnit.NANOSECONDS);
   }
 
   private void ring() {
     alarm = null;
     Runnable due = task;
-    if (due != null && System.nanoTime() - dueNanos < 0) {
+    if (due != null && Time.nanos() - dueNanos < 0) {
       arm();
     } else if (due != null) {
       task = null;

@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.wire.Fiber;
@@ -56,7 +57,7 @@ public final class Exchange {
   private final AnswerRoom answerRoom;
   private final RequestMemory memory = RequestMemory.passing(MemoryAccount.PROCESS);
   private final RequestText text = new RequestText(this);
-  private final long arrivalNanos = System.nanoTime();
+  private final long arrivalNanos = Time.nanos();
 
   /** For how long it may have waited to be read. That brings no deadline forward. */
   private final long unseenNanos;
@@ -226,7 +227,7 @@ public final class Exchange {
 
   /** For how long its client may have waited. */
   public long ageNanos() {
-    return System.nanoTime() - arrivalNanos + unseenNanos;
+    return Time.nanos() - arrivalNanos + unseenNanos;
   }
 
   /** See {@link Admission#REFUSABLE_NANOS}. */
@@ -241,7 +242,7 @@ public final class Exchange {
 
   /** How long ago this connection was last told to retry later. */
   public long nanosSinceRefusal() {
-    return System.nanoTime() - connection.refusedNanos;
+    return Time.nanos() - connection.refusedNanos;
   }
 
   public Response response() {
@@ -325,7 +326,7 @@ public final class Exchange {
 
   /** Sets when the request is interrupted, counting from its arrival. */
   public Deadline limitTo(long millis) {
-    long left = millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivalNanos);
+    long left = millis - TimeUnit.NANOSECONDS.toMillis(Time.nanos() - arrivalNanos);
     deadline = Deadline.afterMillis(left);
     reviewAfter(REVIEW_PARTS / 4 * 3, millis);
     return deadline;
@@ -454,7 +455,7 @@ public final class Exchange {
     }
     if (status == 429 || status == 503) {
       response.header(HttpHeaderNames.RETRY_AFTER, RETRY_AFTER_SECONDS);
-      connection.refusedNanos = System.nanoTime();
+      connection.refusedNanos = Time.nanos();
     }
     byte[] problem = Problem.of(failure, outcome);
     response.header(HttpHeaderNames.CONTENT_TYPE, Problem.MEDIA_TYPE);

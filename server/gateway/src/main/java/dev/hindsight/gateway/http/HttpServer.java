@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Loops;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -78,7 +79,7 @@ public final class HttpServer implements AutoCloseable {
             .setMaxHeaderSize(MAX_HEADER_BYTES)
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     Map<EventExecutor, Handshakes> handshakes = new HashMap<>();
-    loops.forEach(loop -> handshakes.put(loop, new Handshakes(loop, System::nanoTime)));
+    loops.forEach(loop -> handshakes.put(loop, new Handshakes(loop, Time::nanos)));
     Map<EventExecutor, Flushes> flushes = new HashMap<>();
     loops.forEach(loop -> flushes.put(loop, new Flushes((EventLoop) loop)));
     loops.forEach(loop -> lags.put(loop, new LoopLag(loop)));

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.http;
 
+import dev.hindsight.core.Time;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -15,14 +16,14 @@ final class LoopLag implements AutoCloseable {
   private static final int REMEMBERED_TICKS = 4;
 
   private final Future<?> ticks;
-  private volatile long dueNanos = System.nanoTime() + TICK_NANOS;
+  private volatile long dueNanos = Time.nanos() + TICK_NANOS;
   private volatile long lateNanos;
   private int ticksLeft;
 
   LoopLag(EventExecutor loop) {
     ticks =
         loop.scheduleWithFixedDelay(
-            () -> tick(System.nanoTime()), TICK_NANOS, TICK_NANOS, TimeUnit.NANOSECONDS);
+            () -> tick(Time.nanos()), TICK_NANOS, TICK_NANOS, TimeUnit.NANOSECONDS);
   }
 
   void tick(long now) {

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.http;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.rdf.Compression;
 import dev.hindsight.wire.Fiber;
@@ -181,7 +182,7 @@ final class RequestText {
   private void await(BooleanSupplier room) {
     long millis = timeoutMillis();
     do {
-      if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - exchange.arrivalNanos()) > millis) {
+      if (TimeUnit.NANOSECONDS.toMillis(Time.nanos() - exchange.arrivalNanos()) > millis) {
         throw Exchange.pastDeadline(millis);
       }
       Fiber.sleepNanos(PAUSE_NANOS);

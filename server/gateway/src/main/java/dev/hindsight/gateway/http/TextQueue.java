@@ -2,6 +2,7 @@ package dev.hindsight.gateway.http;
 
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
+import dev.hindsight.core.Time;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -52,7 +53,7 @@ final class TextQueue {
 
   private synchronized boolean isStuckFor(Place place) {
     return !waiting.isEmpty()
-        && System.nanoTime() - waiting.getFirst().sinceNanos > STUCK_NANOS
+        && Time.nanos() - waiting.getFirst().sinceNanos > STUCK_NANOS
         && !isTurnOf(place);
   }
 
@@ -64,7 +65,7 @@ final class TextQueue {
       return true;
     }
     if (waiting.add(place)) {
-      place.sinceNanos = System.nanoTime();
+      place.sinceNanos = Time.nanos();
     }
     return false;
   }

@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.operators.Deadline;
@@ -56,15 +57,15 @@ final class ConcealedNames {
   /** By digest, the names of some of these. The caller must be allowed to read the store. */
   Map<Term, Term> find(Collection<Term> listed, Store store, Call call) {
     long version = call.catalog().version();
-    Search last = byStore.getOrDefault(store.id(), new Search(-1, System.nanoTime(), Map.of()));
+    Search last = byStore.getOrDefault(store.id(), new Search(-1, Time.nanos(), Map.of()));
     if (last.version == version
-        || System.nanoTime() - last.nextNanos < 0
+        || Time.nanos() - last.nextNanos < 0
         || Fiber.offload(
             listed.size(),
             () -> listed.stream().filter(Digests::isDigest).allMatch(last.names::containsKey))) {
       return last.names;
     }
-    long began = System.nanoTime();
+    long began = Time.nanos();
     Set<Term> wanted = Fiber.offload(listed.size(), () -> Set.copyOf(listed));
     Map<Term, Term> names = Fiber.offload(last.names.size(), () -> new HashMap<>(last.names));
     try {
@@ -82,7 +83,7 @@ final class ConcealedNames {
       // A listing must work while the store is down. The next one asks again.
       version = -1;
     }
-    long nanos = System.nanoTime() - began;
+    long nanos = Time.nanos() - began;
     byStore.put(
         store.id(),
         new Search(version, began + (nanos < QUICK_NANOS ? 0 : REST_PER_WORK * nanos), names));

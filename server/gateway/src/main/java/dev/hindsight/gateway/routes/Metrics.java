@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Moves;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
@@ -81,9 +82,7 @@ public final class Metrics {
   void record(Route route, Exchange exchange) {
     ErrorCode failure = exchange.failure();
     if (failure == null) {
-      durationsByRoute
-          .get(route.ordinal())
-          .observe((System.nanoTime() - exchange.arrivalNanos()) / 1e9);
+      durationsByRoute.get(route.ordinal()).observe((Time.nanos() - exchange.arrivalNanos()) / 1e9);
     } else {
       failures.labelValues(route.label(), failure.name()).inc();
     }

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
@@ -35,7 +36,7 @@ public final class Probes {
   private final String self;
   private CompletableFuture<List<NodeDirectory.Member>> round =
       CompletableFuture.completedFuture(List.of());
-  private volatile long askedNanos = System.nanoTime() - WATCHED.toNanos();
+  private volatile long askedNanos = Time.nanos() - WATCHED.toNanos();
   private CompletableFuture<Boolean> spareRound = CompletableFuture.completedFuture(false);
   private volatile boolean leaving;
   private final List<BooleanSupplier> warming = new CopyOnWriteArrayList<>();
@@ -54,13 +55,13 @@ public final class Probes {
    */
   public void giveNotice(LongSupplier requests) {
     leaving = true;
-    long start = System.nanoTime();
+    long start = Time.nanos();
     if (start - askedNanos < WATCHED.toNanos()) {
       long before;
       do {
         before = requests.getAsLong();
         Fiber.sleepNanos(QUIET.toNanos());
-      } while (requests.getAsLong() != before && System.nanoTime() - start < MOST_NOTICE.toNanos());
+      } while (requests.getAsLong() != before && Time.nanos() - start < MOST_NOTICE.toNanos());
     }
   }
 
@@ -85,7 +86,7 @@ public final class Probes {
 
   /** Anyone may ask, but only a caller who may read every store is told what is wrong. */
   void ready(Exchange exchange) {
-    askedNanos = System.nanoTime();
+    askedNanos = Time.nanos();
     if (leaving) {
       throw new HindsightException(ErrorCode.NOT_READY, "the gateway is stopping");
     }

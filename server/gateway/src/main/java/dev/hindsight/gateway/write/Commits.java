@@ -15,6 +15,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.CommitDelay;
@@ -249,11 +250,11 @@ public final class Commits {
 
   private long timedCommit(Write whole) {
     CommitDelay delay = call.backend().admission().writes().delay();
-    delay.began(call, System.nanoTime());
+    delay.began(call, Time.nanos());
     try {
       return decide(() -> call.backend().writer().write(whole, call.deadline().remainingMillis()));
     } finally {
-      delay.ended(call, System.nanoTime());
+      delay.ended(call, Time.nanos());
     }
   }
 

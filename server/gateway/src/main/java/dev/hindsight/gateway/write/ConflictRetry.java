@@ -3,6 +3,7 @@ package dev.hindsight.gateway.write;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.LostRounds;
 import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.admission.WriteGate;
@@ -83,7 +84,7 @@ final class ConflictRetry {
     long quickestNanos = Long.MAX_VALUE;
     LostRounds lost = new LostRounds();
     for (int attempt = 1; ; attempt++) {
-      long beganNanos = System.nanoTime();
+      long beganNanos = Time.nanos();
       long mark = call.job().mark();
       ReadSet reads;
       int contentionKey;
@@ -103,14 +104,14 @@ final class ConflictRetry {
             "what the update reads was changed by other writes in each of 30 attempts");
       }
       WriteGate gate = call.backend().admission().writes();
-      gate.lost(System.nanoTime());
+      gate.lost(Time.nanos());
       call.job().lostSince(mark);
-      lost.add(System.nanoTime() - beganNanos, call.job().leftNanos());
+      lost.add(Time.nanos() - beganNanos, call.job().leftNanos());
       // Rivals on this gateway take turns. Those on others are avoided by chance.
       if (attempt == 1) {
         Permits rivals =
             call.backend().admission().rivals(contentionKey + Long.hashCode(reads.visible()));
-        gate.queue(call, System.nanoTime(), () -> call.job().takeTurn(rivals));
+        gate.queue(call, Time.nanos(), () -> call.job().takeTurn(rivals));
       } else {
         long limit = Math.min(MAX_BACK_OFF_MICROS, 2000L * attempt);
         Fiber.sleepNanos(1000 * ThreadLocalRandom.current().nextLong(limit));

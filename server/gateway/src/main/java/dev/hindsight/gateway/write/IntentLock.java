@@ -16,6 +16,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.ledger.Command;
@@ -66,7 +67,7 @@ final class IntentLock implements AutoCloseable {
       ReadSet reads = in.hasMore() ? plain.decodeAccess(in) : plain;
       return new Claim(
           lease.owner(),
-          System.nanoTime() + lease.nanos(),
+          Time.nanos() + lease.nanos(),
           reads.visible(),
           reads.reach(),
           reads.entries().contains(ReadSet.GRAPH_NAMES) || reads.listedStores().length > 0,
@@ -154,7 +155,7 @@ final class IntentLock implements AutoCloseable {
   private static @Nullable Claim current(Catalog catalog, String setting) {
     String value = catalog.settings().get(setting);
     Claim claim = value == null ? null : SEEN.get(value);
-    return claim != null && System.nanoTime() - claim.endNanos < 0 ? claim : null;
+    return claim != null && Time.nanos() - claim.endNanos < 0 ? claim : null;
   }
 
   /** A record that changes at least what the write will. */
@@ -212,7 +213,7 @@ final class IntentLock implements AutoCloseable {
                 call.catalog(),
                 (other, _) ->
                     (other.visible & visible) != 0
-                        && other.endNanos - System.nanoTime() > patienceNanos));
+                        && other.endNanos - Time.nanos() > patienceNanos));
   }
 
   private static List<Region> few(List<Region> entries) {

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.write;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
@@ -31,13 +32,13 @@ final class StoreRetry {
     if (!bulk && !isLoad(call)) {
       return commit.getAsLong();
     }
-    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(BulkLoad.PATIENCE_MILLIS);
+    long endNanos = Time.nanos() + TimeUnit.MILLISECONDS.toNanos(BulkLoad.PATIENCE_MILLIS);
     while (true) {
       try {
         return commit.getAsLong();
       } catch (HindsightException failure) {
         if (failure.code() != ErrorCode.STORE_UNREACHABLE
-            || System.nanoTime() - endNanos > 0
+            || Time.nanos() - endNanos > 0
             || call.deadline().remainingMillis() < TRY_MILLIS) {
           throw failure;
         }
@@ -51,11 +52,11 @@ final class StoreRetry {
   /** Repeats one read on the call's snapshot, for so long after its store was first missed. */
   static long insist(Call call, long patienceMillis, LongSupplier read) {
     for (Long endNanos = null; ; ) {
-      long beganNanos = System.nanoTime();
+      long beganNanos = Time.nanos();
       try {
         return read.getAsLong();
       } catch (HindsightException failure) {
-        long now = System.nanoTime();
+        long now = Time.nanos();
         endNanos =
             endNanos == null ? now + TimeUnit.MILLISECONDS.toNanos(patienceMillis) : endNanos;
         long nextTryMillis = TimeUnit.NANOSECONDS.toMillis(now - beganNanos + 2 * PAUSE_NANOS);

@@ -15,6 +15,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
@@ -107,8 +108,7 @@ public final class StrayGraphs {
       catalog = call.renewCatalog();
     }
     while (catalog == null || !isOpen(catalog)) {
-      if (System.nanoTime() - call.exchange().arrivalNanos()
-          > ScaledTime.realNanos(REQUEST_PATIENCE)) {
+      if (Time.nanos() - call.exchange().arrivalNanos() > ScaledTime.realNanos(REQUEST_PATIENCE)) {
         throw new HindsightException(
             ErrorCode.NOT_READY, explain(catalog, call.rights().read() == Rights.ALL));
       }
@@ -158,7 +158,7 @@ public final class StrayGraphs {
       if (!catalog.mayHoldStrays(store.id()) || (done & store.mask()) != 0) {
         continue;
       }
-      long beganNanos = firstTryNanos.computeIfAbsent(store, _ -> System.nanoTime());
+      long beganNanos = firstTryNanos.computeIfAbsent(store, _ -> Time.nanos());
       try {
         if (!found.containsKey(store)) {
           found.put(store, straysOf(store, snapshot()));
@@ -180,7 +180,7 @@ public final class StrayGraphs {
           LOG.warn("Store {} cannot be searched for graphs yet{}", store.name(), cause);
         }
         finished = false;
-        if (System.nanoTime() - beganNanos >= INSISTENCE.toNanos()) {
+        if (Time.nanos() - beganNanos >= INSISTENCE.toNanos()) {
           putOff(store);
         }
       }

@@ -1,10 +1,11 @@
 package dev.hindsight.gateway.admission;
 
+import dev.hindsight.core.Clock;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Made-up time, and the tasks that are due in it. */
-class Simulation implements Permits.Clock {
+class Simulation implements Clock {
   static final long MILLI = 1_000_000;
   static final long SECOND = 1000 * MILLI;
 
@@ -21,8 +22,9 @@ class Simulation implements Permits.Clock {
   }
 
   @Override
-  public void after(long nanos, Runnable task) {
+  public Runnable after(long nanos, Runnable task) {
     events.add(new Event(now + nanos, added++, task));
+    return () -> {};
   }
 
   void run() {

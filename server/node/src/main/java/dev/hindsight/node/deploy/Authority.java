@@ -1,5 +1,6 @@
 package dev.hindsight.node.deploy;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.node.config.Usage;
@@ -159,8 +160,8 @@ public final class Authority {
     return new JcaX509v3CertificateBuilder(
             issuer,
             new BigInteger(127, RANDOM),
-            Date.from(Instant.now().minus(CLOCK_ERROR)),
-            Date.from(Instant.now().plus(VALIDITY)),
+            Date.from(Time.now().minus(CLOCK_ERROR)),
+            Date.from(Time.now().plus(VALIDITY)),
             subject,
             keys.getPublic())
         .addExtension(

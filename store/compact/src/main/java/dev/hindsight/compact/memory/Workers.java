@@ -1,7 +1,7 @@
 package dev.hindsight.compact.memory;
 
 import dev.hindsight.core.HindsightException;
-import java.lang.management.ManagementFactory;
+import dev.hindsight.core.Time;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -63,13 +63,12 @@ public record Workers(int threads, int spareThreads, Runnable checkCancelled) {
     int cores = Runtime.getRuntime().availableProcessors();
     for (int left = spareThreads; left > 0; ) {
       long before = crew.cpuNanos();
-      long start = System.nanoTime();
+      long start = Time.nanos();
       if (crew.runsOutWithin(REVIEW_NANOS)) {
         return;
       }
       double lacking =
-          DUE_SHARE_OF_CORES * cores
-              - (double) (crew.cpuNanos() - before) / (System.nanoTime() - start);
+          DUE_SHARE_OF_CORES * cores - (double) (crew.cpuNanos() - before) / (Time.nanos() - start);
       for (int i = 0; i < lacking && left > 0; i++, left--) {
         crew.start(crew::work);
       }
@@ -117,10 +116,7 @@ public record Workers(int threads, int spareThreads, Runnable checkCancelled) {
     }
 
     long cpuNanos() {
-      return working.stream()
-          .mapToLong(
-              thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()))
-          .sum();
+      return working.stream().mapToLong(thread -> Time.clock().cpuNanos(thread)).sum();
     }
 
     /** A thread may start others until it ends. */

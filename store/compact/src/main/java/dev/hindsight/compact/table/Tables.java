@@ -6,6 +6,7 @@ import dev.hindsight.compact.memory.ImageReader;
 import dev.hindsight.compact.memory.ImageWriter;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Time;
 import java.lang.ref.SoftReference;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -366,7 +367,7 @@ public final class Tables {
     Root previous = root;
     root = next;
     if (!previous.release()) {
-      previous.replacedNanos = System.nanoTime();
+      previous.replacedNanos = Time.nanos();
       olderRoots.add(previous);
     }
     reclaim();
@@ -395,7 +396,7 @@ public final class Tables {
   /** For how long readers have held a root since it was replaced, or -1 if they hold none. */
   public synchronized long longestHeldNanos() {
     reclaim();
-    return olderRoots.isEmpty() ? -1 : System.nanoTime() - olderRoots.getFirst().replacedNanos;
+    return olderRoots.isEmpty() ? -1 : Time.nanos() - olderRoots.getFirst().replacedNanos;
   }
 
   public long largestChunkBytes() {

@@ -6,6 +6,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MovingMedian;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.Scheduler;
@@ -72,7 +73,7 @@ public final class Snapshots {
 
   private int roundsOut;
   private boolean due;
-  private long beganNanos = System.nanoTime();
+  private long beganNanos = Time.nanos();
   private final RoundPace ownPace = new RoundPace(beganNanos);
 
   /** A caller that comes before this is served no sooner than one that comes then. */
@@ -207,7 +208,7 @@ public final class Snapshots {
           next.batches.stream().anyMatch(batch -> batch.loop == callerLoop)
               ? callerLoop
               : next.batches.getFirst().loop;
-      delayNanos = beganNanos + pace() - System.nanoTime();
+      delayNanos = beganNanos + pace() - Time.nanos();
     }
     ScheduledExecutorService home = requireNonNullElse(members.sideLoop(), waiterLoop);
     if (delayNanos > 0) {
@@ -226,7 +227,7 @@ public final class Snapshots {
   }
 
   private void begin(ScheduledExecutorService home) {
-    long began = System.nanoTime();
+    long began = Time.nanos();
     Round own;
     long againNanos;
     synchronized (this) {
@@ -265,7 +266,7 @@ public final class Snapshots {
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {
-                roundTime.add(System.nanoTime() - began);
+                roundTime.add(Time.nanos() - began);
                 paceNanos = result.paceNanos();
                 succeed(home, own, result.catalog());
               } else {
@@ -291,7 +292,7 @@ public final class Snapshots {
    */
   private synchronized List<Batch> ended(Round own, @Nullable HindsightException failure) {
     roundsOut--;
-    endedNanos = System.nanoTime();
+    endedNanos = Time.nanos();
     behind = false;
     int end = unserved.indexOf(own) + 1;
     if (failure == null) {
@@ -334,7 +335,7 @@ public final class Snapshots {
   }
 
   private void refuseIfBehind() {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Time.nanos();
     List<Batch> waiting;
     synchronized (this) {
       for (Round round : unserved) {

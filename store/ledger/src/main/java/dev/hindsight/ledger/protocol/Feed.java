@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.protocol;
 
 import dev.hindsight.catalog.Change;
+import dev.hindsight.core.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,12 +52,12 @@ public final class Feed {
 
   /** A member's or a relay's, from which a gateway that was paused replays what it missed. */
   public static Feed forReplay() {
-    return new Feed(REPLAY_NANOS, REPLAY_BYTES, System::nanoTime);
+    return new Feed(REPLAY_NANOS, REPLAY_BYTES, Time::nanos);
   }
 
   /** Any other reader's, from which it tells a member that is a little behind. */
   public static Feed forWriteBack() {
-    return new Feed(0, MESSAGE_BYTES, System::nanoTime);
+    return new Feed(0, MESSAGE_BYTES, Time::nanos);
   }
 
   /** Takes the change that led to a version. Nobody sees it until {@link #seal}. */

@@ -3,6 +3,7 @@ package dev.hindsight.ledger.protocol;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -25,7 +26,7 @@ public final class MemberCalls {
   private final Network network;
   private final List<String> names;
   private volatile List<String> preferred;
-  private volatile long sparedNanos = System.nanoTime() - SPARE_AGAIN_NANOS;
+  private volatile long sparedNanos = Time.nanos() - SPARE_AGAIN_NANOS;
 
   public MemberCalls(Network network, List<String> names) {
     if (names.isEmpty() || Set.copyOf(names).size() != names.size()) {
@@ -74,7 +75,7 @@ public final class MemberCalls {
 
   /** Puts the leader last, once a second at most: if it is needed, one request finds that out. */
   public void spare(String leader) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Time.nanos();
     if (nowNanos - sparedNanos >= SPARE_AGAIN_NANOS) {
       sparedNanos = nowNanos;
       prefer(names.stream().filter(name -> !name.equals(leader)).toList());

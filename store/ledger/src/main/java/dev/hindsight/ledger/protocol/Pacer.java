@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.protocol;
 
+import dev.hindsight.core.Time;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -43,7 +44,7 @@ public final class Pacer {
   private long neededNanos;
 
   public Pacer() {
-    this(System::nanoTime, NANOS_PER_ROUND);
+    this(Time::nanos, NANOS_PER_ROUND);
   }
 
   Pacer(LongSupplier clock, long nanosPerRound) {

@@ -1,16 +1,29 @@
 package dev.hindsight.ledger.protocol;
 
+import dev.hindsight.core.Clock;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.CoreUse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** A thread and its clock, which a simulation can stand in for. */
-public interface Scheduler extends Executor {
+/** A thread and its clock, in microseconds, which a simulation can stand in for. */
+public interface Scheduler extends Executor, Clock {
   long nowMicros();
 
   void afterMicros(long micros, Runnable task);
+
+  @Override
+  default long nanos() {
+    return 1_000 * nowMicros();
+  }
+
+  @Override
+  default Runnable after(long nanos, Runnable task) {
+    afterMicros(Math.ceilDiv(nanos, 1_000), task);
+    return () -> {};
+  }
 
   /** Completes on its thread. */
   default CompletableFuture<?> delay(long micros) {
@@ -32,12 +45,12 @@ public interface Scheduler extends Executor {
 
     @Override
     public long nowMicros() {
-      return System.nanoTime() / 1_000;
+      return Time.nanos() / 1_000;
     }
 
     @Override
     public double coreUse() {
-      return CoreUse.MACHINE.share(System.nanoTime());
+      return CoreUse.MACHINE.share(Time.nanos());
     }
 
     @Override

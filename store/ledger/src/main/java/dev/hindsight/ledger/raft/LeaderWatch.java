@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.raft;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.wire.Fiber;
@@ -84,7 +85,7 @@ final class LeaderWatch implements RaftSender.Advice, AutoCloseable {
   }
 
   static long nowMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    return TimeUnit.NANOSECONDS.toMillis(Time.nanos());
   }
 
   Health health() {

@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.raft;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.member.Member;
 import dev.hindsight.ledger.protocol.MemberCalls;
@@ -67,7 +68,7 @@ public final class LedgerServer implements AutoCloseable {
             locator,
             new Scheduler.Loop(loop),
             ASIDE,
-            System::currentTimeMillis,
+            Time::epochMillis,
             new SplittableRandom(new SecureRandom().nextLong()),
             safeguards);
     return new LedgerServer(folder, context, SnapshotInterval.USUAL, MemberFolder.Room.OF_DISK);

@@ -3,6 +3,7 @@ package dev.hindsight.ledger.raft;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.Time;
 import dev.hindsight.ledger.leader.LogStateMachine;
 import dev.hindsight.ledger.log.Proposal;
 import java.io.File;
@@ -54,7 +55,7 @@ final class RaftMachine extends BaseStateMachine {
   private final Runnable onLogFailure;
   private final AtomicLong commandsSinceSnapshot = new AtomicLong();
   private volatile @Nullable SnapshotInfo latestSnapshot;
-  private long restUntilNanos = System.nanoTime();
+  private long restUntilNanos = Time.nanos();
 
   RaftMachine(MemberFolder folder, LogStateMachine machine, Runnable onLogFailure) {
     this.folder = folder;
@@ -152,13 +153,13 @@ final class RaftMachine extends BaseStateMachine {
   /** It holds up applying, and no reader. */
   @Override
   public synchronized long takeSnapshot() throws IOException {
-    if (System.nanoTime() - restUntilNanos < 0 || isPaused()) {
+    if (Time.nanos() - restUntilNanos < 0 || isPaused()) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     try {
       return writeSnapshot();
     } catch (IOException failure) {
-      restUntilNanos = System.nanoTime() + SNAPSHOT_REST_NANOS;
+      restUntilNanos = Time.nanos() + SNAPSHOT_REST_NANOS;
       throw failure;
     }
   }

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.relay;
 
+import dev.hindsight.core.Time;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ public final class SharedAnswer<T> {
 
   /** The last answer, unless it has failed or is old. Thread-safe. */
   public synchronized CompletableFuture<T> get(Supplier<CompletableFuture<T>> question) {
-    long nowNanos = System.nanoTime();
+    long nowNanos = Time.nanos();
     if (last == null
         || last.isCompletedExceptionally()
         || (last.isDone() && nowNanos - askedNanos > FRESH_NANOS)) {

@@ -1,6 +1,7 @@
 package dev.hindsight.bench.dashboard;
 
 import dev.hindsight.bench.answer.Answer;
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Tallies;
 import dev.hindsight.bench.report.Tally;
@@ -133,10 +134,10 @@ final class Checker {
   }
 
   private void audit(Tally tally) {
-    long start = System.nanoTime();
+    long start = RealTime.nanos();
     try {
       long differing = history.audit();
-      tally.answered((System.nanoTime() - start) / 1000);
+      tally.answered((RealTime.nanos() - start) / 1000);
       if (differing > 0) {
         tally.count(Count.WRONG, differing);
         found.problem(Report.WRONG + "the audit: " + differing + " reports are not as written");

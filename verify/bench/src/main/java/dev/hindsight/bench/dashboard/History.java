@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.hindsight.bench.driver.RealTime;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Duration;
@@ -67,11 +68,11 @@ public final class History {
     }
 
     private void settle() {
-      long deadline = System.nanoTime() + PATIENCE.toNanos();
+      long deadline = RealTime.nanos() + PATIENCE.toNanos();
       long absent = absentAt;
       long present = Long.MAX_VALUE;
       settling.acquireUninterruptibly();
-      while (present - absent > 1 && System.nanoTime() - deadline < 0) {
+      while (present - absent > 1 && RealTime.nanos() - deadline < 0) {
         try {
           if (present == Long.MAX_VALUE) {
             present = server.post(form()).version();

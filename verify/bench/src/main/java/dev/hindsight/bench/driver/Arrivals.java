@@ -37,7 +37,7 @@ final class Arrivals {
   }
 
   private void tick() {
-    long now = System.nanoTime();
+    long now = RealTime.nanos();
     while (nextDue - now <= 0 && nextDue - score.end < 0) {
       send.accept(nextDue);
       nextDue += gapNanos.getAsLong();

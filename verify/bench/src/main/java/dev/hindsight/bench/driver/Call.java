@@ -7,7 +7,7 @@ interface Call {
   /** The cause of a failure when the driver stops waiting for a response. */
   String TOO_LATE = "no answer in time";
 
-  /** When it was due, by {@link System#nanoTime}. */
+  /** When it was due, by {@link RealTime#nanos}. */
   long due();
 
   byte[] form();

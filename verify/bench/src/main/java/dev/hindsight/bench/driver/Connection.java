@@ -61,7 +61,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void send(Call next) {
     ChannelHandlerContext channel = requireNonNull(context);
     call = next;
-    sentNanos = System.nanoTime();
+    sentNanos = RealTime.nanos();
     int size = next.form().length + next.fields().length;
     ByteBuf out = channel.alloc().directBuffer(frame.postStart.length + size + 16);
     if (frame.get && !next.isUpdate()) {

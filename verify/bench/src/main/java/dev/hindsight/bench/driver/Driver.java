@@ -161,11 +161,11 @@ public final class Driver implements AutoCloseable {
       Load load, List<Sender> senders, @Nullable Instant startAt, Listener listener) {
     int allSeconds = load.warmupSeconds() + load.seconds();
     Duration wait =
-        startAt == null ? Duration.ofMillis(20) : Duration.between(Instant.now(), startAt);
+        startAt == null ? Duration.ofMillis(20) : Duration.between(RealTime.now(), startAt);
     if (wait.isNegative()) {
       throw new TooLate(startAt);
     }
-    long start = System.nanoTime() + wait.toNanos();
+    long start = RealTime.nanos() + wait.toNanos();
     for (int i = 0; i < senders.size(); i++) {
       senders.get(i).start(start, i, senders.size());
     }
@@ -210,7 +210,7 @@ public final class Driver implements AutoCloseable {
             report.problem(query.shape() + ": " + failed.getMessage());
             break;
           }
-          sleepUntil(System.nanoTime() + attempt * SECOND_NANOS / 4);
+          sleepUntil(RealTime.nanos() + attempt * SECOND_NANOS / 4);
         }
       }
     }
@@ -221,9 +221,9 @@ public final class Driver implements AutoCloseable {
     loops.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
-  /** Waits for a time of {@link System#nanoTime}. */
+  /** Waits for a time of {@link RealTime#nanos}. */
   public static void sleepUntil(long nanos) {
-    for (long left = nanos - System.nanoTime(); left > 0; left = nanos - System.nanoTime()) {
+    for (long left = nanos - RealTime.nanos(); left > 0; left = nanos - RealTime.nanos()) {
       LockSupport.parkNanos(left);
     }
   }
@@ -231,11 +231,11 @@ public final class Driver implements AutoCloseable {
   private void checkOnce(
       Endpoint endpoint, Query query, String fields, String series, Report report)
       throws IOException {
-    long start = System.nanoTime();
+    long start = RealTime.nanos();
     int phase = bulk.phase();
     Answer answer = endpoint.ask(query, fields);
     Tally tally = report.totals.get(series);
-    tally.answered((System.nanoTime() - start) / 1000);
+    tally.answered((RealTime.nanos() - start) / 1000);
     if (query.judge(answer, bulk.since(phase)) == Query.Verdict.WRONG) {
       tally.count(Count.WRONG, 1);
       report.problem(Report.WRONG + query.describe(answer));

@@ -47,9 +47,9 @@ final class Pool {
     return loop;
   }
 
-  /** Runs the task on the loop, at a time of {@link System#nanoTime}. */
+  /** Runs the task on the loop, at a time of {@link RealTime#nanos}. */
   void at(long nanos, Runnable task) {
-    loop.schedule(task, nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    loop.schedule(task, nanos - RealTime.nanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Opens one more connection. Any thread may call this. */
@@ -111,7 +111,7 @@ final class Pool {
 
   /** Whether a request that has had no response may be sent again. An update may have applied. */
   boolean mayResend(Call call) {
-    return resendNanos > 0 && !call.isUpdate() && System.nanoTime() - call.due() < timeoutNanos;
+    return resendNanos > 0 && !call.isUpdate() && RealTime.nanos() - call.due() < timeoutNanos;
   }
 
   void opened(Connection connection) {
@@ -148,11 +148,11 @@ final class Pool {
   }
 
   private void sweep() {
-    long dueBefore = System.nanoTime() - timeoutNanos;
+    long dueBefore = RealTime.nanos() - timeoutNanos;
     while (!waiting.isEmpty() && waiting.element().due() - dueBefore < 0) {
       waiting.remove().failed("no free connection in time");
     }
     List.copyOf(open)
-        .forEach(connection -> connection.expire(dueBefore, System.nanoTime() - resendNanos));
+        .forEach(connection -> connection.expire(dueBefore, RealTime.nanos() - resendNanos));
   }
 }

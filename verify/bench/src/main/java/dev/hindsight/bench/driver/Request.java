@@ -63,7 +63,7 @@ abstract class Request implements Call {
 
   @Override
   public void responded(HttpResponse head, byte[] body, int length, long sentNanos) {
-    long now = System.nanoTime();
+    long now = RealTime.nanos();
     long micros = Math.max(0, now - due) / 1000;
     int status = head.status().code();
     if (status / 100 == 2) {

@@ -94,7 +94,7 @@ final class Sender {
   }
 
   private void nextInClosedLoop() {
-    long now = System.nanoTime();
+    long now = RealTime.nanos();
     if (now - score.end < 0) {
       send(now);
     }
@@ -130,7 +130,7 @@ final class Sender {
       if (load.rate() == 0 && answered) {
         nextInClosedLoop();
       } else if (load.rate() == 0) {
-        pool.at(System.nanoTime() + REST_NANOS, Sender.this::nextInClosedLoop);
+        pool.at(RealTime.nanos() + REST_NANOS, Sender.this::nextInClosedLoop);
       }
     }
   }
@@ -206,7 +206,7 @@ final class Sender {
       stream
           .acknowledged(write, random)
           .ifPresent(
-              probe -> pool.submit(new Read(System.nanoTime(), Tallies.PROBES, probe, false)));
+              probe -> pool.submit(new Read(RealTime.nanos(), Tallies.PROBES, probe, false)));
       return _ -> {};
     }
 

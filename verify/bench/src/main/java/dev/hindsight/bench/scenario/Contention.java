@@ -2,6 +2,7 @@ package dev.hindsight.bench.scenario;
 
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.workload.Workload;
@@ -74,7 +75,7 @@ public final class Contention {
   /** The counters once the gateways have sent what they hold, or have had time to. */
   private static Counters flushed(Driver driver) throws IOException {
     for (int second = 1; ; second++) {
-      Driver.sleepUntil(System.nanoTime() + TimeUnit.SECONDS.toNanos(1));
+      Driver.sleepUntil(RealTime.nanos() + TimeUnit.SECONDS.toNanos(1));
       Counters counters = Counters.read(driver);
       if (unaccounted(counters) == 0 || second == MOST_FLUSH_SECONDS) {
         return counters;

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Endpoint;
 import dev.hindsight.bench.driver.Load;
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.report.Tally;
 import java.io.IOException;
 import java.util.List;
@@ -120,7 +121,7 @@ public final class Heavy {
   /** Waits, and returns the cores that the server used meanwhile. */
   private double coresUsed(int seconds) {
     double before = driver.processes().cpuSeconds();
-    Driver.sleepUntil(System.nanoTime() + seconds * SECOND_NANOS);
+    Driver.sleepUntil(RealTime.nanos() + seconds * SECOND_NANOS);
     return (driver.processes().cpuSeconds() - before) / seconds;
   }
 }

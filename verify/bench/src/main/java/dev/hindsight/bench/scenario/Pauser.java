@@ -3,6 +3,7 @@ package dev.hindsight.bench.scenario;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import dev.hindsight.bench.driver.Driver;
+import dev.hindsight.bench.driver.RealTime;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
@@ -50,7 +51,7 @@ final class Pauser implements AutoCloseable {
         .start(
             () -> {
               while (!finished) {
-                long start = System.nanoTime();
+                long start = RealTime.nanos();
                 pause();
                 Driver.sleepUntil(start + SLOW_PERIOD_NANOS - SLOW_PERIOD_NANOS / SLOW_FACTOR);
                 resume();

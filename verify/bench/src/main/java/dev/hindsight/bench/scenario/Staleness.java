@@ -3,6 +3,7 @@ package dev.hindsight.bench.scenario;
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.driver.Loader;
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.graph.Slice;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Tallies;
@@ -65,7 +66,7 @@ public final class Staleness {
               driver.run(
                   phase,
                   (second, tallies) -> {
-                    start.complete(System.nanoTime() - TimeUnit.SECONDS.toNanos(second));
+                    start.complete(RealTime.nanos() - TimeUnit.SECONDS.toNanos(second));
                     progress.second(second, tallies);
                   })));
       try {
@@ -88,13 +89,13 @@ public final class Staleness {
 
   private Change change(long origin, boolean delete) {
     Driver.sleepUntil(origin + TimeUnit.SECONDS.toNanos(LOAD_AT));
-    double sent = (System.nanoTime() - origin) / 1e9;
+    double sent = (RealTime.nanos() - origin) / 1e9;
     driver.bulk().advance();
     try {
       long triples = Loader.send(file, Loader.gateways(driver.endpoints(), delete), 1, _ -> {});
       driver.bulk().advance();
       return new Change(
-          delete ? "delete" : "load", sent, (System.nanoTime() - origin) / 1e9, triples);
+          delete ? "delete" : "load", sent, (RealTime.nanos() - origin) / 1e9, triples);
     } catch (IOException failed) {
       throw new UncheckedIOException(failed);
     }

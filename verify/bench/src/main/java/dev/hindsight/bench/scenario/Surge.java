@@ -3,6 +3,7 @@ package dev.hindsight.bench.scenario;
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
 import dev.hindsight.bench.driver.Processes;
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Tallies;
 import dev.hindsight.bench.report.Tally;
@@ -86,7 +87,7 @@ public final class Surge {
 
   private void surge(String name, Load steady, Load extra) {
     traffic.prepare((long) (steady.rate() * END + extra.rate() * (STOP - START)));
-    Instant start = Instant.now().plusSeconds(LEAD_SECONDS);
+    Instant start = RealTime.now().plusSeconds(LEAD_SECONDS);
     CompletableFuture<Report> surging =
         CompletableFuture.supplyAsync(
             () ->

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Load;
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.report.Chart;
 import dev.hindsight.bench.report.Report;
 import dev.hindsight.bench.report.Tallies;
@@ -80,7 +81,7 @@ public final class Thrash {
           driver.run(
               load.lasting(0, END).grouped(groups()),
               (second, tallies) -> {
-                clock[second] = System.currentTimeMillis();
+                clock[second] = RealTime.epochMillis();
                 if (PAUSES.contains(second)) {
                   pauser.pause();
                 } else if (PAUSES.contains(second - PAUSE_SECONDS)) {

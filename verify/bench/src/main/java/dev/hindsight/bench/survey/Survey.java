@@ -2,6 +2,7 @@ package dev.hindsight.bench.survey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.bench.driver.RealTime;
 import dev.hindsight.bench.survey.Task.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class Survey {
   public void run(List<Integer> sizes, Pattern only, PrintWriter out) throws IOException {
     List<Items> inputs = new ArrayList<>();
     for (int size : sizes) {
-      Items items = new Items("urn:survey:" + System.currentTimeMillis() + "/", size);
+      Items items = new Items("urn:survey:" + RealTime.epochMillis() + "/", size);
       fill(surveyTarget, items);
       if (peer != null) {
         fill(peer, items);
@@ -97,9 +98,9 @@ public final class Survey {
     }
 
     void run(SurveyTarget target, Task task, Items items) throws IOException {
-      long start = System.nanoTime();
+      long start = RealTime.nanos();
       nanos.add(send(target, task.requests().apply(nanos.size() + 1), items));
-      spentNanos += System.nanoTime() - start;
+      spentNanos += RealTime.nanos() - start;
     }
 
     double millis() {

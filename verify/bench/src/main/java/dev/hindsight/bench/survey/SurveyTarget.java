@@ -3,6 +3,7 @@ package dev.hindsight.bench.survey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.bench.driver.Endpoint;
+import dev.hindsight.bench.driver.RealTime;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URLEncoder;
@@ -36,9 +37,9 @@ public sealed interface SurveyTarget {
       Endpoint endpoint, String path, String type, String accept, String text, OutputStream answer)
       throws IOException {
     byte[] body = text.getBytes(UTF_8);
-    long start = System.nanoTime();
+    long start = RealTime.nanos();
     endpoint.post(path, type, accept, body, answer);
-    return System.nanoTime() - start;
+    return RealTime.nanos() - start;
   }
 
   private static String typeOf(String format) {

@@ -1,5 +1,6 @@
 package dev.hindsight.faults.cluster;
 
+import dev.hindsight.faults.history.RealTime;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,7 +29,7 @@ public final class Decay {
   private final SplittableRandom random;
   private final Map<String, Long> dueNanos = new HashMap<>();
   private final Map<String, Integer> hits = new TreeMap<>();
-  private final long began = System.nanoTime();
+  private final long began = RealTime.nanos();
   private volatile boolean stopped;
 
   public Decay(Cluster cluster, String node, SplittableRandom random) {
@@ -66,11 +67,11 @@ public final class Decay {
 
   private void hitIfDue(String kind, List<Path> files) {
     // The rests let some files through, which later steps then make into other kinds.
-    if (System.nanoTime() - dueNanos.computeIfAbsent(kind, _ -> began + rest()) >= 0) {
+    if (RealTime.nanos() - dueNanos.computeIfAbsent(kind, _ -> began + rest()) >= 0) {
       files.sort(Comparator.naturalOrder());
       Path file = random.nextBoolean() ? files.getLast() : files.get(random.nextInt(files.size()));
       if (hit(kind, file, !kind.endsWith(NAMELESS) && random.nextInt(5) == 0)) {
-        dueNanos.put(kind, System.nanoTime() + rest());
+        dueNanos.put(kind, RealTime.nanos() + rest());
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.hindsight.faults.cluster;
 
+import dev.hindsight.faults.history.RealTime;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -130,7 +131,7 @@ public final class Links implements AutoCloseable {
               queue.put(new Chunk(due(connection, from, to), Arrays.copyOf(buffer, count)));
             }
           } finally {
-            queue.put(new Chunk(System.nanoTime(), new byte[0]));
+            queue.put(new Chunk(RealTime.nanos(), new byte[0]));
           }
           return true;
         });
@@ -138,7 +139,7 @@ public final class Links implements AutoCloseable {
         () -> {
           while (true) {
             Chunk chunk = queue.take();
-            TimeUnit.NANOSECONDS.sleep(chunk.dueNanos() - System.nanoTime());
+            TimeUnit.NANOSECONDS.sleep(chunk.dueNanos() - RealTime.nanos());
             while (connection.held || matching(from, to).anyMatch(Rule::blocked)) {
               Thread.sleep(20);
             }
@@ -173,7 +174,7 @@ public final class Links implements AutoCloseable {
         connection.close();
       }
     }
-    return System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+    return RealTime.nanos() + TimeUnit.MILLISECONDS.toNanos(millis);
   }
 
   private Stream<Rule> matching(String from, String to) {

@@ -5,8 +5,8 @@ import java.time.temporal.ChronoUnit;
 
 /** The one clock of a run. */
 public final class RunClock {
-  private final long originNanos = System.nanoTime();
-  private final Instant origin = Instant.now().truncatedTo(ChronoUnit.MICROS);
+  private final long originNanos = RealTime.nanos();
+  private final Instant origin = RealTime.now().truncatedTo(ChronoUnit.MICROS);
 
   public long microsAt(Instant time) {
     return ChronoUnit.MICROS.between(origin, time);
@@ -17,6 +17,6 @@ public final class RunClock {
   }
 
   public long micros() {
-    return (System.nanoTime() - originNanos) / 1000;
+    return (RealTime.nanos() - originNanos) / 1000;
   }
 }

@@ -3,6 +3,7 @@ package dev.hindsight.faults.inject;
 import dev.hindsight.faults.cluster.Cluster;
 import dev.hindsight.faults.cluster.Decay;
 import dev.hindsight.faults.cluster.Status;
+import dev.hindsight.faults.history.RealTime;
 import dev.hindsight.faults.load.Workload;
 import java.io.IOException;
 import java.time.Duration;
@@ -33,7 +34,7 @@ record FileFaults(Operator operator, Workload workload, Status status, Splittabl
       cluster.files(node).empty();
       cluster.start(List.of(node));
     }
-    long end = System.nanoTime() + DECAY.toNanos();
+    long end = RealTime.nanos() + DECAY.toNanos();
     Decay decay = new Decay(cluster, node, random.split());
     try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
       Future<Map<String, Integer>> hits = thread.submit(decay::run);
@@ -45,7 +46,7 @@ record FileFaults(Operator operator, Workload workload, Status status, Splittabl
           operator.run("stop", node);
           cluster.start(List.of(node));
         }
-        while (System.nanoTime() < end) {
+        while (RealTime.nanos() < end) {
           workload.transfers().load(gateway);
           Thread.sleep(400);
         }

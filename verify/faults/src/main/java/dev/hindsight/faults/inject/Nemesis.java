@@ -3,6 +3,7 @@ package dev.hindsight.faults.inject;
 import dev.hindsight.faults.cluster.Cluster;
 import dev.hindsight.faults.cluster.Status;
 import dev.hindsight.faults.history.Episode;
+import dev.hindsight.faults.history.RealTime;
 import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.load.Workload;
 import java.io.IOException;
@@ -189,7 +190,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
       Predicate<Status.Node> wanted,
       Consumer<Status> watcher)
       throws IOException, InterruptedException {
-    long giveUp = System.nanoTime() + RECOVERY_LIMIT.toNanos();
+    long giveUp = RealTime.nanos() + RECOVERY_LIMIT.toNanos();
     while (true) {
       Status all = cluster.status();
       watcher.accept(all);
@@ -206,7 +207,7 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
       if (waiting.isEmpty()) {
         return;
       }
-      if (System.nanoTime() > giveUp) {
+      if (RealTime.nanos() > giveUp) {
         throw new IOException("after " + RECOVERY_LIMIT.toSeconds() + " s, " + waiting);
       }
       Thread.sleep(700);
@@ -214,9 +215,9 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
   }
 
   private void awaitService() throws IOException, InterruptedException {
-    long giveUp = System.nanoTime() + RECOVERY_LIMIT.toNanos();
+    long giveUp = RealTime.nanos() + RECOVERY_LIMIT.toNanos();
     for (var failure = workload.probe(); failure.isPresent(); failure = workload.probe()) {
-      if (System.nanoTime() > giveUp) {
+      if (RealTime.nanos() > giveUp) {
         throw new IOException("all nodes are ready, but " + failure.orElseThrow().describe());
       }
       Thread.sleep(300);
@@ -225,6 +226,6 @@ public record Nemesis(Cluster cluster, Workload workload, RunClock clock, PrintS
 
   private void say(String text) {
     progress.printf(
-        Locale.ROOT, "%tT %6.1f s  %s%n", System.currentTimeMillis(), clock.micros() / 1e6, text);
+        Locale.ROOT, "%tT %6.1f s  %s%n", RealTime.epochMillis(), clock.micros() / 1e6, text);
   }
 }

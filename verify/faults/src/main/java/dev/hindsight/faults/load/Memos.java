@@ -3,6 +3,7 @@ package dev.hindsight.faults.load;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
+import dev.hindsight.faults.history.RealTime;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.load.Recorder.Repeat;
@@ -61,7 +62,7 @@ public final class Memos {
 
   /** Asks for the last one until an answer has it, and gives whether that came in time. */
   public boolean awaitSight(int gateway, Duration patience) throws InterruptedException {
-    for (long end = System.nanoTime() + patience.toNanos(); System.nanoTime() < end; ) {
+    for (long end = RealTime.nanos() + patience.toNanos(); RealTime.nanos() < end; ) {
       Read read = recorder.read(gateway, viewOf(last), Mode.UNCACHED);
       if (read.exchange().succeeded() && read.answer().rows() > 0) {
         return true;

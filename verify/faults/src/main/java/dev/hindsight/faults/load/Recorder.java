@@ -7,6 +7,7 @@ import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
+import dev.hindsight.faults.history.RealTime;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.load.Gateways.Request;
@@ -154,7 +155,7 @@ final class Recorder {
   /** A UUID of version 7, so that the cluster never forgets that it was used. */
   private static String datedKey(long id) {
     long random = ThreadLocalRandom.current().nextLong() << Integer.SIZE >>> 2;
-    return new UUID(System.currentTimeMillis() << 16 | 0x7000, Long.MIN_VALUE | (random ^ id))
+    return new UUID(RealTime.epochMillis() << 16 | 0x7000, Long.MIN_VALUE | (random ^ id))
         .toString();
   }
 

@@ -2,6 +2,7 @@ package dev.hindsight.faults.load;
 
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Read.Mode;
+import dev.hindsight.faults.history.RealTime;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.load.Recorder.Repeat;
@@ -111,9 +112,9 @@ public final class Transfers {
 
   /** Commits more than a feed keeps, and for longer, through one gateway. */
   public void overrunFeed(int gateway) throws InterruptedException {
-    long beganNanos = System.nanoTime();
+    long beganNanos = RealTime.nanos();
     writeBallast(gateway, OVERRUNNING_CLIENTS, OVERRUNNING_WRITES, OVERRUNNING_LENGTH);
-    Thread.sleep(OVERRUNNING_TIME.minusNanos(System.nanoTime() - beganNanos));
+    Thread.sleep(OVERRUNNING_TIME.minusNanos(RealTime.nanos() - beganNanos));
   }
 
   private void writeBallast(int gateway, int clients, int writes, int length)

@@ -11,6 +11,7 @@ import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
+import dev.hindsight.faults.history.RealTime;
 import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.history.View;
@@ -88,7 +89,7 @@ public final class Workload implements AutoCloseable {
     this.gateways = gateways;
     this.setting = setting;
     this.clock = clock;
-    String run = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
+    String run = Long.toString(RealTime.epochMillis(), Character.MAX_RADIX);
     requests = new Requests("http://faults.example/" + run + "/", setting.firstStores());
     recorder = new Recorder(gateways, requests);
     transfers = new Transfers(gateways, recorder, this::fresh);
