@@ -17,6 +17,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
 - [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
 - [A serving copy that loads outgrow passes its limit by over a tenth](outgrown-copy-passes-its-slack.md)
+- [Loads outrun their replicas, and fail](loads-outrun-their-replicas.md)
 - [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
 - [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
 - [A primary of release 0.4.0 that returns after a promotion answers from old data](returning-old-release-answers.md)
@@ -42,6 +43,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ## Fixed
 
+- [A copy's build from a large cluster exhausted the gateway's heap](large-build-exhausts-the-heap.md)
 - [A query that was let in starved once it had computed for half a second](admitted-query-starves-past-half-a-second.md)
 - [A client's look-ups were refused while one of its scans was late](look-ups-refused-for-a-late-scan.md)
 - [An idle gateway refused its only client](lone-client-refused.md)

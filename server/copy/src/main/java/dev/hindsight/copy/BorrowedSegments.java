@@ -84,6 +84,11 @@ final class BorrowedSegments implements AutoCloseable {
             });
   }
 
+  /** What is known of the segments, which grows with their size and lies outside the heap. */
+  long workingBytes() {
+    return remote.sourceBytes();
+  }
+
   long fetchedBytes() {
     return fetchedBytes.sum();
   }

@@ -55,7 +55,7 @@ final class CheckedPages implements PagedFile.Source {
   }
 
   @Override
-  public long load(PageCache cache, long[] tickets, int page) {
+  public long load(PageCache cache, PageTable tickets, int page) {
     return cache.load(tickets, page, slot -> fill(page, slot));
   }
 

@@ -4,6 +4,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.Tables.Ints;
 import java.util.Arrays;
+import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -96,9 +97,10 @@ final class MergeInput extends RowRun {
 
   /** Reading a term costs several times as much as reading a row, so it pays to read few. */
   private BitSet termsOfRows(Runnable checkCancelled) {
-    long[] used = new long[segment.termCount() / Long.SIZE + 1];
-    SegmentSource.mark(used, segment.graphOrdinals, segment.graphOrdinals.length);
-    SegmentSource.mark(used, predicates, predicates.length);
+    long[] words = new long[segment.termCount() / Long.SIZE + 1];
+    MemorySegment used = MemorySegment.ofArray(words);
+    UsedTerms.mark(used, segment.graphOrdinals, segment.graphOrdinals.length);
+    UsedTerms.mark(used, predicates, predicates.length);
     for (int predicate : predicates) {
       checkCancelled.run();
       for (Adjacency each : List.of(segment.forward, segment.backward)) {
@@ -106,11 +108,11 @@ final class MergeInput extends RowRun {
         for (int key = part.firstKey(); key < part.endKey(); key += BATCH) {
           int count = Math.min(BATCH, part.endKey() - key);
           each.keys.read(key, keys, 0, count);
-          SegmentSource.mark(used, keys, count);
+          UsedTerms.mark(used, keys, count);
         }
       }
     }
-    return BitSet.valueOf(used);
+    return BitSet.valueOf(words);
   }
 
   int termCount() {

@@ -11,7 +11,7 @@ import java.util.function.LongPredicate;
 /**
  * Slots outside the heap for the pages of {@link PagedFile}s, reused oldest first. For any thread.
  *
- * <p>A file's table holds a ticket for each page that is here: a serial number and a slot. A ticket
+ * <p>A file's {@link PageTable} holds a ticket for each page that is here: a serial number and a slot. A ticket
  * is withdrawn before its slot is written again, and never comes back. So a reader needs no lock:
  * what it read is the page if the table still holds the same ticket afterwards.
  */
@@ -26,8 +26,6 @@ final class PageCache {
   /** Far more than there are threads, each of which may be filling one. */
   private static final int LEAST_SLOTS = 512;
 
-  private static final VarHandle TICKETS = MethodHandles.arrayElementVarHandle(long[].class);
-
   interface Filler {
     void fill(ByteBuffer slot);
   }
@@ -37,7 +35,7 @@ final class PageCache {
   private final int mostSlots;
   private final LongPredicate mayHold;
   private final BitSet filling = new BitSet();
-  private long[][] tables = new long[LEAST_SLOTS][];
+  private PageTable[] tables = new PageTable[LEAST_SLOTS];
   private int[] pages = new int[LEAST_SLOTS];
   private int slots;
   private int oldest;
@@ -53,21 +51,17 @@ final class PageCache {
     mostSlots = (int) Math.min(SLOT_MASK, memory.byteSize() >>> PAGE_BITS);
   }
 
-  static long ticket(long[] table, int page) {
-    return (long) TICKETS.getAcquire(table, page);
-  }
-
   /** Where in the memory a ticket's page starts. */
   static long start(long ticket) {
     return (ticket & SLOT_MASK) << PAGE_BITS;
   }
 
   /** Fills a slot, and unless that throws, enters its ticket in the table and returns it. */
-  long load(long[] table, int page, Filler filler) {
+  long load(PageTable table, int page, Filler filler) {
     long ticket = take(table, page);
     try {
       filler.fill(memory.asSlice(start(ticket), PAGE_BYTES).asByteBuffer());
-      TICKETS.setVolatile(table, page, ticket);
+      table.enter(page, ticket);
       return ticket;
     } finally {
       synchronized (this) {
@@ -76,9 +70,10 @@ final class PageCache {
     }
   }
 
-  private synchronized long take(long[] table, int page) {
+  private synchronized long take(PageTable table, int page) {
     int slot = mayGrow() ? grow() : evict();
     filling.set(slot);
+    table.reserve(page);
     tables[slot] = table;
     pages[slot] = page;
     return ++serial << SLOT_BITS | slot;
@@ -107,7 +102,7 @@ final class PageCache {
   }
 
   private void withdraw(int slot) {
-    TICKETS.setVolatile(tables[slot], pages[slot], NO_TICKET);
+    tables[slot].withdraw(pages[slot]);
   }
 
   /** Gives memory back, short of any slot that is being filled. */

@@ -23,7 +23,7 @@ final class PagedFile implements SegmentBytes {
     long size();
 
     /** Brings a page into the cache, and gives its ticket. */
-    long load(PageCache cache, long[] tickets, int page);
+    long load(PageCache cache, PageTable tickets, int page);
 
     default @Nullable HindsightException damage() {
       return null;
@@ -36,14 +36,14 @@ final class PagedFile implements SegmentBytes {
   private final PageCache cache;
   private final long address;
   private final long size;
-  private final long[] tickets;
+  private final PageTable tickets;
 
   PagedFile(Source source, PageCache cache) {
     this.source = source;
     this.cache = cache;
     address = cache.memory.address();
     size = source.size();
-    tickets = new long[Math.toIntExact(Math.ceilDiv(size, PAGE_BYTES))];
+    tickets = new PageTable(Math.toIntExact(Math.ceilDiv(size, PAGE_BYTES)));
   }
 
   @Override
@@ -55,7 +55,7 @@ final class PagedFile implements SegmentBytes {
   public long getLong(long at) {
     int page = (int) (at >>> PAGE_BITS);
     int offset = (int) at & PAGE_MASK;
-    long ticket = PageCache.ticket(tickets, page);
+    long ticket = tickets.ticket(page);
     if (ticket != NO_TICKET && offset <= PAGE_BYTES - Long.BYTES) {
       long value = ALL_MEMORY.get(StoredFile.LONG, address + PageCache.start(ticket) + offset);
       if (stillHolds(page, ticket)) {
@@ -78,7 +78,7 @@ final class PagedFile implements SegmentBytes {
       int page = (int) ((at + done) >>> PAGE_BITS);
       int start = (int) (at + done) & PAGE_MASK;
       int count = Math.min(length - done, PAGE_BYTES - start);
-      long ticket = PageCache.ticket(tickets, page);
+      long ticket = tickets.ticket(page);
       if (ticket == NO_TICKET) {
         ticket = source.load(cache, tickets, page);
       }
@@ -90,7 +90,7 @@ final class PagedFile implements SegmentBytes {
 
   private boolean stillHolds(int page, long ticket) {
     VarHandle.acquireFence();
-    return PageCache.ticket(tickets, page) == ticket;
+    return tickets.ticket(page) == ticket;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.file.Path;
 import java.util.BitSet;
 
@@ -15,7 +16,7 @@ public interface QuadSource extends AutoCloseable {
    */
   static QuadSource open(Path file) throws IOException {
     Segment segment = Segment.openLoaded(file, false);
-    return new SegmentSource(segment.body, _ -> true, new BitSet(), null, segment::release);
+    return new SegmentSource(segment.body, _ -> true, new BitSet(), null, Arena.ofAuto(), segment::release);
   }
 
   int termCount();

@@ -8,6 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +49,7 @@ public final class RemoteSegments implements AutoCloseable {
   private final PageCache cache;
   private final long mostUnread;
   private final AtomicLong roomForWhole;
+  private final AtomicLong sourceBytes = new AtomicLong();
 
   /** What was asked for before it was needed, oldest first. */
   private final SequencedMap<Place, Run> unread = new LinkedHashMap<>();
@@ -67,7 +69,17 @@ public final class RemoteSegments implements AutoCloseable {
         outline.hasDeletedRows()
             ? open(new Pages(DeletedRows.lengthFor(body), true, fetcher))
             : null;
-    return new SegmentSource(body, wanted, outline.cleared(), deleted, () -> {});
+    return new SegmentSource(body, wanted, outline.cleared(), deleted, this::allocate, () -> {});
+  }
+
+  private MemorySegment allocate(long bytes, long alignment) {
+    sourceBytes.addAndGet(bytes);
+    return arena.allocate(bytes, alignment);
+  }
+
+  /** What its sources take outside the heap, besides the cache, until it is closed. */
+  public long sourceBytes() {
+    return sourceBytes.get();
   }
 
   private SegmentBytes open(Pages pages) {
@@ -109,7 +121,7 @@ public final class RemoteSegments implements AutoCloseable {
     }
 
     @Override
-    public long load(PageCache cache, long[] tickets, int page) {
+    public long load(PageCache cache, PageTable tickets, int page) {
       Run run = runAt(tickets, page);
       byte[] bytes = run.bytes.get();
       if (bytes.length != run.length) {
@@ -135,7 +147,7 @@ public final class RemoteSegments implements AutoCloseable {
       }
     }
 
-    private Run runAt(long[] tickets, int page) {
+    private Run runAt(PageTable tickets, int page) {
       synchronized (unread) {
         Run run = unread.remove(new Place(this, page));
         if (run == null) {
@@ -143,7 +155,7 @@ public final class RemoteSegments implements AutoCloseable {
           run = ask(page, count, count / RUN_PAGES);
         }
         int further = Math.min(MOST_RUNS_AHEAD, run.runsAhead + 1);
-        int end = Math.min(tickets.length, page + (run.runsAhead + 1) * RUN_PAGES);
+        int end = Math.min(tickets.pages, page + (run.runsAhead + 1) * RUN_PAGES);
         for (int next = page + RUN_PAGES; next < end && !isHere(tickets, next); next += RUN_PAGES) {
           unread.computeIfAbsent(
               new Place(this, next), place -> ask(place.page, RUN_PAGES, further));
@@ -161,21 +173,21 @@ public final class RemoteSegments implements AutoCloseable {
       return new Run(length, fetcher.fetch(deletedRows, offset, length), runsAhead);
     }
 
-    private static int pagesWanted(long[] tickets, int page) {
+    private static int pagesWanted(PageTable tickets, int page) {
       int behind = 0;
       while (behind < Math.min(page, RUN_PAGES / 2) && isHere(tickets, page - behind - 1)) {
         behind++;
       }
       int count = 1;
-      while (count < Math.min(2 * behind, tickets.length - page)
+      while (count < Math.min(2 * behind, tickets.pages - page)
           && !isHere(tickets, page + count)) {
         count++;
       }
       return count;
     }
 
-    private static boolean isHere(long[] tickets, int page) {
-      return PageCache.ticket(tickets, page) != NO_TICKET;
+    private static boolean isHere(PageTable tickets, int page) {
+      return tickets.ticket(page) != NO_TICKET;
     }
   }
 }

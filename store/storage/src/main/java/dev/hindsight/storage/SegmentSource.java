@@ -2,6 +2,9 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SegmentAllocator;
+import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntUnaryOperator;
@@ -27,12 +30,14 @@ final class SegmentSource implements QuadSource {
    *
    * @param cleared the numbers of the graphs that are left out
    * @param deleted the {@link DeletedRows}, if there are any
+   * @param memory gives zeroed memory that outlasts this source
    */
   SegmentSource(
       SegmentBody body,
       Predicate<Term> wanted,
       BitSet cleared,
       @Nullable SegmentBytes deleted,
+      SegmentAllocator memory,
       Runnable release) {
     this.body = body;
     this.cleared = cleared;
@@ -49,29 +54,24 @@ final class SegmentSource implements QuadSource {
                 })
             .toArray();
     used =
-        predicates.length == body.forward().parts.length && cleared.isEmpty() ? null : findUsed();
+        predicates.length == body.forward().parts.length && cleared.isEmpty() ? null : findUsed(memory);
   }
 
-  private UsedTerms findUsed() {
-    long[] bits = new long[body.dictionary().size() / Long.SIZE + 1];
+  private UsedTerms findUsed(SegmentAllocator memory) {
+    int terms = predicates.length == 0 ? 0 : body.dictionary().size();
+    MemorySegment bits = memory.allocate(ValueLayout.JAVA_LONG, terms / Long.SIZE + 1L);
     int[] graphs = body.graphs().ordinals;
-    mark(bits, graphs, predicates.length == 0 ? 0 : graphs.length);
-    mark(bits, predicates, predicates.length);
+    UsedTerms.mark(bits, graphs, predicates.length == 0 ? 0 : graphs.length);
+    UsedTerms.mark(bits, predicates, predicates.length);
     int[][] columns = new int[3][KEYS_AT_A_TIME];
     for (int predicate : predicates) {
       RowReader rows = new PartReader(predicate, false, 0, Integer.MAX_VALUE);
       for (int count; (count = rows.next(columns[0], columns[1], columns[2])) > 0; ) {
-        mark(bits, columns[0], count);
-        mark(bits, columns[1], count);
+        UsedTerms.mark(bits, columns[0], count);
+        UsedTerms.mark(bits, columns[1], count);
       }
     }
-    return new UsedTerms(bits);
-  }
-
-  static void mark(long[] bits, int[] ordinals, int count) {
-    for (int i = 0; i < count; i++) {
-      bits[ordinals[i] >>> 6] |= 1L << ordinals[i];
-    }
+    return new UsedTerms(bits, memory);
   }
 
   private int[] numbersOf(int[] ordinals) {

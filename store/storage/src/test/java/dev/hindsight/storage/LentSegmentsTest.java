@@ -35,6 +35,8 @@ class LentSegmentsTest {
   /** The longest chain of requests, of which each was sent after the one before was awaited. */
   private final AtomicLong roundTrips = new AtomicLong();
 
+  private long sourceBytes;
+
   @TempDir Path folder;
 
   @Test
@@ -70,6 +72,18 @@ class LentSegmentsTest {
       store.flush();
       assertEquals(held(FIRST::equals), read(store, FIRST::equals, true));
       assertTrue(fetched.get() < store.diskBytes() / 3, fetched + " of " + store.diskBytes());
+    }
+  }
+
+  @Test
+  void onlyASegmentWithWantedRowsTakesMemoryForItsTermsAndThatIsCounted() throws IOException {
+    try (ShardStore store = ShardStore.open(folder.resolve("shard"))) {
+      apply(store, 1, ShardChange.NONE, List.of(), draw(30_000, 8_000));
+      store.flush();
+      assertEquals(Set.of(), read(store, _ -> false, false));
+      assertTrue(sourceBytes < 100, sourceBytes + " bytes");
+      assertEquals(held(FIRST::equals), read(store, FIRST::equals, false));
+      assertTrue(sourceBytes > 15_000 / Byte.SIZE, sourceBytes + " bytes");
     }
   }
 
@@ -155,6 +169,7 @@ class LentSegmentsTest {
             };
         read(remote.open(lent.outlines().get(number), wanted, fetcher), backward, quads);
       }
+      sourceBytes = remote.sourceBytes();
     }
     return quads;
   }

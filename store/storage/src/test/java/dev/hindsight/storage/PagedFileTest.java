@@ -11,9 +11,11 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +52,35 @@ class PagedFileTest {
     cache.shrinkTo(0);
     assertTrue(cache.bytes() < SLOTS * PageCache.PAGE_BYTES / 2);
     file.close();
+  }
+
+  /** With a ticket for every page, these would take more heap than a test has. */
+  @Test
+  void hugeFilesTakeHeapOnlyForThePagesInTheCache() {
+    PageCache cache =
+        new PageCache(
+            NativeMemory.allocate((long) SLOTS * PageCache.PAGE_BYTES, Arena.ofAuto()), _ -> true);
+    PagedFile.Source numberedPages =
+        new PagedFile.Source() {
+          @Override
+          public long size() {
+            return 1L << 40;
+          }
+
+          @Override
+          public long load(PageCache into, PageTable tickets, int page) {
+            return into.load(tickets, page, slot -> slot.order(ByteOrder.LITTLE_ENDIAN).putLong(page));
+          }
+        };
+    List<PagedFile> files =
+        Stream.generate(() -> new PagedFile(numberedPages, cache)).limit(2).toList();
+
+    // One page of each mebibyte: keeping a table for each of those would take as much.
+    for (PagedFile file : files) {
+      for (long at = 0; at < file.size(); at += 1 << 20) {
+        assertEquals(at / PageCache.PAGE_BYTES, file.getLong(at));
+      }
+    }
   }
 
   private static void compare(PageCache cache, PagedFile file, byte[] bytes, Random random) {
