@@ -20,7 +20,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -56,6 +58,7 @@ final class Recorder {
   private final Gateways gateways;
   private final Requests requests;
   private final AtomicLong writeIds = new AtomicLong();
+  private final Map<Long, String> datedKeys = new ConcurrentHashMap<>();
   private final Collection<Read> reads = new ConcurrentLinkedQueue<>();
   private final Collection<Write> writes = new ConcurrentLinkedQueue<>();
 
@@ -147,9 +150,14 @@ final class Recorder {
     }
     List<String> headers = new ArrayList<>(List.of("Content-Type", type));
     if (repeat != Repeat.NEVER) {
-      headers.addAll(List.of("Idempotency-Key", datedKey(id)));
+      headers.addAll(List.of("Idempotency-Key", keyOf(id)));
     }
     return new Request(method, target, headers, requests.body(id, change));
+  }
+
+  /** Every attempt at a write has one key. Half of the writes have a dated one. */
+  private String keyOf(long id) {
+    return id % 2 == 0 ? datedKeys.computeIfAbsent(id, Recorder::datedKey) : requests.prefix() + id;
   }
 
   /** A UUID of version 7, so that the cluster never forgets that it was used. */
