@@ -164,7 +164,8 @@ final class CopyBuilder {
               parts,
               new Workers(threadCount, spare, copy::checkOpen),
               copy.heard().level() >= Release.SECOND_LEVEL,
-              (copyBytes, workingBytes) -> requireRoom(copyBytes, workingBytes + segments.workingBytes())));
+              (copyBytes, workingBytes) ->
+                  requireRoom(copyBytes, workingBytes + segments.workingBytes())));
       requireRoom(copy.bytes(), 0);
       LOG.info("{} MiB were read of {} segments", segments.fetchedBytes() >> 20, parts.size());
       answered.forEach(each -> copy.reached(each.store, each.position));

@@ -1,8 +1,6 @@
 package dev.hindsight.storage;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,9 +9,9 @@ import java.util.function.LongPredicate;
 /**
  * Slots outside the heap for the pages of {@link PagedFile}s, reused oldest first. For any thread.
  *
- * <p>A file's {@link PageTable} holds a ticket for each page that is here: a serial number and a slot. A ticket
- * is withdrawn before its slot is written again, and never comes back. So a reader needs no lock:
- * what it read is the page if the table still holds the same ticket afterwards.
+ * <p>A file's {@link PageTable} holds a ticket for each page that is here: a serial number and a
+ * slot. A ticket is withdrawn before its slot is written again, and never comes back. So a reader
+ * needs no lock: what it read is the page if the table still holds the same ticket afterwards.
  */
 final class PageCache {
   static final int PAGE_BITS = 12;

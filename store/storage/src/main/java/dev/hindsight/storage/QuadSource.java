@@ -16,7 +16,8 @@ public interface QuadSource extends AutoCloseable {
    */
   static QuadSource open(Path file) throws IOException {
     Segment segment = Segment.openLoaded(file, false);
-    return new SegmentSource(segment.body, _ -> true, new BitSet(), null, Arena.ofAuto(), segment::release);
+    return new SegmentSource(
+        segment.body, _ -> true, new BitSet(), null, Arena.ofAuto(), segment::release);
   }
 
   int termCount();

@@ -179,8 +179,7 @@ public final class RemoteSegments implements AutoCloseable {
         behind++;
       }
       int count = 1;
-      while (count < Math.min(2 * behind, tickets.pages - page)
-          && !isHere(tickets, page + count)) {
+      while (count < Math.min(2 * behind, tickets.pages - page) && !isHere(tickets, page + count)) {
         count++;
       }
       return count;

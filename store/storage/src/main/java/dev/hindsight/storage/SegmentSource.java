@@ -54,7 +54,9 @@ final class SegmentSource implements QuadSource {
                 })
             .toArray();
     used =
-        predicates.length == body.forward().parts.length && cleared.isEmpty() ? null : findUsed(memory);
+        predicates.length == body.forward().parts.length && cleared.isEmpty()
+            ? null
+            : findUsed(memory);
   }
 
   private UsedTerms findUsed(SegmentAllocator memory) {

@@ -69,7 +69,8 @@ class PagedFileTest {
 
           @Override
           public long load(PageCache into, PageTable tickets, int page) {
-            return into.load(tickets, page, slot -> slot.order(ByteOrder.LITTLE_ENDIAN).putLong(page));
+            return into.load(
+                tickets, page, slot -> slot.order(ByteOrder.LITTLE_ENDIAN).putLong(page));
           }
         };
     List<PagedFile> files =

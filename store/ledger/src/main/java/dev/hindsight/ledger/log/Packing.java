@@ -7,8 +7,8 @@ import java.util.zip.Deflater;
 import java.util.zip.Inflater;
 
 /**
- * Deflates an entry's commands. Every keeper stores them and none reads them, so this is paid once
- * and saves for each.
+ * Deflates an entry's commands. Every keeper stores them and seldom reads them, so this is paid
+ * once and saves for each.
  *
  * <pre>
  * commands = command* | DEFLATED length:number deflated(command*)

@@ -1,11 +1,16 @@
 package dev.hindsight.ledger.keeper;
 
 import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.Layout;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.LogOutline;
 import dev.hindsight.ledger.log.LogRecord;
 import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.log.Proposal;
+import dev.hindsight.ledger.state.Codec;
+import dev.hindsight.ledger.state.LedgerState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,7 +20,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Logs whose state is filler, since a keeper never executes one. */
+/** Logs of an empty ledger, padded to a usual size with zeros and with commands that do nothing. */
 final class SampleLogs {
   private SampleLogs() {}
 
@@ -26,8 +31,16 @@ final class SampleLogs {
             index ->
                 new Entry(
                     new Position(era, index, 1),
-                    new Proposal(index, index - 1, 0, stores, false, new byte[200])))
+                    new Proposal(index, index - 1, 0, stores, false, ticks())))
         .toList();
+  }
+
+  private static byte[] ticks() {
+    Encoder commands = new Encoder();
+    while (commands.size() < 200) {
+      Codec.command(commands, new Command.Tick());
+    }
+    return commands.toBytes();
   }
 
   static List<byte[]> records(List<Entry> entries) {
@@ -39,8 +52,11 @@ final class SampleLogs {
     for (Entry entry : eras.stream().flatMap(List::stream).toList()) {
       outline = outline.then(entry);
     }
+    Encoder state = new Encoder();
+    new LedgerState(Layout.EMPTY).encode(state);
     return List.of(
-        new LogRecord.State(new byte[1_000]).toBytes(), new LogRecord.Seam(outline).toBytes());
+        new LogRecord.State(Arrays.copyOf(state.toBytes(), 1_000)).toBytes(),
+        new LogRecord.Seam(outline).toBytes());
   }
 
   /** Deletes a file, cuts it short, or changes one of its bytes before the zeros at its end. */
