@@ -54,7 +54,7 @@ class KeeperLogTest {
 
   private void install(Ancestry ancestry, List<List<Entry>> eras) throws IOException {
     LogFolder incoming = keeperLog.receive();
-    incoming.append(SampleLogs.image(ancestry, eras));
+    incoming.append(SampleLogs.replayableImage(ancestry, eras));
     keeperLog.install(incoming, List.of(), List.of());
     restart();
   }

@@ -20,7 +20,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Logs of an empty ledger, padded to a usual size with zeros and with commands that do nothing. */
+/** Logs whose entries are filled with commands that do nothing. */
 final class SampleLogs {
   private SampleLogs() {}
 
@@ -47,16 +47,24 @@ final class SampleLogs {
     return entries.stream().map(entry -> new LogRecord.Logged(entry).toBytes()).toList();
   }
 
+  /** Its state is filler of a fixed size, which cannot be replayed. */
   static List<byte[]> image(Ancestry ancestry, List<List<Entry>> eras) {
+    return image(ancestry, eras, new byte[1_000]);
+  }
+
+  /** Its state is that of an empty ledger. */
+  static List<byte[]> replayableImage(Ancestry ancestry, List<List<Entry>> eras) {
+    Encoder state = new Encoder();
+    new LedgerState(Layout.EMPTY).encode(state);
+    return image(ancestry, eras, state.toBytes());
+  }
+
+  private static List<byte[]> image(Ancestry ancestry, List<List<Entry>> eras, byte[] state) {
     LogOutline outline = LogOutline.EMPTY.renamed(ancestry);
     for (Entry entry : eras.stream().flatMap(List::stream).toList()) {
       outline = outline.then(entry);
     }
-    Encoder state = new Encoder();
-    new LedgerState(Layout.EMPTY).encode(state);
-    return List.of(
-        new LogRecord.State(Arrays.copyOf(state.toBytes(), 1_000)).toBytes(),
-        new LogRecord.Seam(outline).toBytes());
+    return List.of(new LogRecord.State(state).toBytes(), new LogRecord.Seam(outline).toBytes());
   }
 
   /** Deletes a file, cuts it short, or changes one of its bytes before the zeros at its end. */
