@@ -32,6 +32,20 @@ The wait for the history is limited to a second, and always used all of it. A ha
 - **A load with a short timeout waits a second for copies.** It had waited a third of its time in each round. Two loads with a timeout of 10 s still failed after the other fixes: each had waited about 3 s, met a split, and then waited again. The cost is that a starved copy lags for longer after such a load.
 - **Staging several loads at once** was not tried. The copy's accounting of memory assumes one.
 
+## Result
+
+One run each, on two cores of a shared machine, before [the changes to admission](pace.md). The fixes were not timed apart.
+
+| | 0.5.0 | With these fixes |
+|---|---:|---:|
+| Writes that failed | 104 of 3,276 | 1 of 4,387 |
+| Queries with `STORE_UNREACHABLE` | 2 | 0 |
+| Share of the possible answers that came from copies, once loads had queued | about 30% | about 75% |
+| From a half's files being linked until it serves | 1.0 to 1.9 s | 0.1 to 0.6 s |
+| Recovery | Not seen | Seen |
+
+The write that failed began its commit with 1.2 s of its timeout left, and met a split. That run still **failed,** also for late 429s and for six scans that ran past their deadline.
+
 ## Wrong guesses
 
 - That the kill caused the 503s. The first came before it; the kill only takes away the spare voter.
