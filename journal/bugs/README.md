@@ -45,6 +45,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A copy's build from a large cluster exhausted the gateway's heap](large-build-exhausts-the-heap.md)
 - [A query that was let in starved once it had computed for half a second](admitted-query-starves-past-half-a-second.md)
+- [A node that was deleting split shards opened new halves late](deleting-shards-delays-halves.md)
 - [A client's look-ups were refused while one of its scans was late](look-ups-refused-for-a-late-scan.md)
 - [An idle gateway refused its only client](lone-client-refused.md)
 - [Requests that came during a stall were refused after it](refused-after-a-stall.md)

@@ -1,8 +1,8 @@
 package dev.hindsight.replica;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.HindsightException;
@@ -23,17 +23,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the layout on a thread of its own: starts shards, and stops and deletes those it lost.
+ * Follows the layout on a thread of its own, and starts the shards that it gives this node. A
+ * {@link ShardSweeper} ends those that it has lost.
  */
 final class Hosting implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Hosting.class);
   private static final long LAYOUT_WAIT_MILLIS = 10_000;
   private static final long RETRY_MILLIS = 100;
 
+  private record Claim(int shard, long epoch) {}
+
   private final ReplicaContext world;
   private final ShardFolders folders;
   private final Keeper keeper;
-  private final SplitParents parents;
 
   private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
@@ -46,15 +48,18 @@ final class Hosting implements AutoCloseable {
   /** Ends the running wait for a new layout, if that is a long one. */
   private volatile CompletableFuture<Boolean> doubt = new CompletableFuture<>();
 
+  /** Guarded by this object's lock. */
+  private @Nullable Claim claim;
+
   Hosting(ReplicaContext world, ShardFolders folders, Keeper keeper) {
     this.world = world;
     this.folders = folders;
     this.keeper = keeper;
-    parents = new SplitParents(world.timers()::nowMillis);
   }
 
-  void start() {
-    Thread.ofPlatform().daemon().name("layout-watch").start(this::run);
+  /** The listener hears of each look at the layout, at least every ten seconds or so. */
+  void start(Runnable listener) {
+    Thread.ofPlatform().daemon().name("layout-watch").start(() -> run(listener));
   }
 
   /** What it waits for, or nothing once all its shards serve and its keeper counts. */
@@ -93,7 +98,12 @@ final class Hosting implements AutoCloseable {
     return hosted != null && hosted.isNewborn() && isServing(half.parent());
   }
 
-  private long epoch() {
+  /** The one that it follows. */
+  Layout layout() {
+    return requireNonNullElse(followed, Layout.EMPTY);
+  }
+
+  long epoch() {
     Layout layout = followed;
     return layout == null ? -1 : layout.epoch();
   }
@@ -145,20 +155,7 @@ final class Hosting implements AutoCloseable {
     return Arrays.stream(ids).boxed().flatMap(id -> Stream.ofNullable(get(id)));
   }
 
-  /** Keeps what running requests read at these versions for another minute. It does not block. */
-  void keep(List<Long> versions) {
-    parents.keep(versions);
-    all()
-        .flatMap(hosted -> Stream.ofNullable(hosted.life()))
-        .forEach(life -> versions.forEach(life.disk().store()::keep));
-  }
-
-  /** Keeps a shard for another minute, if it has been split. It does not block. */
-  void keepForLoad(int shard) {
-    parents.keepForLoad(shard);
-  }
-
-  private void run() {
+  private void run(Runnable listener) {
     long waitMillis = LAYOUT_WAIT_MILLIS;
     for (long pause = 0; !HostedShard.completes(closed, pause); pause = RETRY_MILLIS) {
       try {
@@ -176,16 +173,11 @@ final class Hosting implements AutoCloseable {
           layout = Fiber.await(world.ledger().snapshot()).layout();
         }
         host(layout);
-        if (!unwanted(layout).isEmpty()) {
-          evict(Fiber.await(world.ledger().snapshot()));
-        }
-        if (awaited().isEmpty()) {
-          unlessClosed(folders::deleteObsoleteFiles);
-        }
+        listener.run();
       } catch (HindsightException unreachable) {
         LOG.debug("no layout yet: {}", unreachable.getMessage());
-      } catch (IOException | RuntimeException failure) {
-        LOG.warn("a dropped shard's folder stays for now: {}", failure.toString());
+      } catch (RuntimeException failure) {
+        LOG.warn("the layout was not followed: {}", failure.toString());
       }
     }
   }
@@ -194,18 +186,23 @@ final class Hosting implements AutoCloseable {
     if (closed.isDone() || layout.epoch() == epoch()) {
       return;
     }
-    Layout before = requireNonNullElse(followed, Layout.EMPTY);
+    Layout before = layout();
     for (Shard old : before.shards()) {
       if (get(old.id()) != null && !Provenance.Identity.of(before, old.id()).isIn(layout)) {
-        stop(old.id());
+        stop(old.id()).join();
       }
     }
+    place(layout, before);
+  }
+
+  private void place(Layout layout, Layout before) {
     @Nullable HostedShard[] next = Arrays.copyOf(shards, layout.shards().size());
     for (Shard shard : layout.shardsOn(world.network().self())) {
       HostedShard hosted = next[shard.id()];
       if (hosted != null) {
         hosted.place(layout);
-      } else if (!shard.retired() || folders.has(shard.id()) || isSourceOfHeirs(layout, shard)) {
+      } else if ((claim == null || claim.shard() != shard.id())
+          && (!shard.retired() || folders.has(shard.id()) || isSourceOfHeirs(layout, shard))) {
         hosted =
             new HostedShard(
                 world,
@@ -252,150 +249,58 @@ final class Hosting implements AutoCloseable {
         .anyMatch(child -> folders.has(child.id()) || hasHeirHere(layout, child));
   }
 
-  private static Stream<Shard> childrenOf(Layout layout, Shard shard) {
+  static Stream<Shard> childrenOf(Layout layout, Shard shard) {
     return layout.shards().stream().filter(child -> child.parent() == shard.id());
   }
 
-  private List<Shard> unwanted(Layout layout) {
-    return layout.shards().stream()
-        .filter(shard -> get(shard.id()) != null || folders.has(shard.id()))
-        .filter(shard -> !isHere(shard) || isPastGrace(layout, shard))
-        .toList();
-  }
-
-  private boolean isHere(Shard shard) {
+  boolean isHere(Shard shard) {
     return shard.nodes().contains(world.network().self());
   }
 
-  private boolean isPastGrace(Layout layout, Shard shard) {
-    if (!isSuperseded(layout, shard)) {
-      parents.forget(shard.id());
-      return false;
-    }
-    return parents.isPastGrace(shard.id(), () -> Fiber.await(world.ledger().snapshot()).version());
-  }
-
-  /** Whether a split shard's content is durable here in all the children that this node has. */
-  private boolean isSuperseded(Layout layout, Shard shard) {
-    return shard.retired()
-        && childrenOf(layout, shard)
-            .filter(this::isHere)
-            .allMatch(child -> isServing(child.id()) || isSuperseded(layout, child));
-  }
-
-  private boolean isServing(int shard) {
+  boolean isServing(int shard) {
     HostedShard hosted = get(shard);
     return hosted != null && hosted.status().isServing();
   }
 
-  private void evict(Catalog catalog) throws IOException {
-    host(catalog.layout());
-    for (Shard shard : closed.isDone() ? List.<Shard>of() : unwanted(catalog.layout())) {
-      if (!isHere(shard)) {
-        stop(shard.id());
-        fenceForLostCommits(shard, catalog);
-      }
-      if (handOver(shard, catalog)) {
-        stop(shard.id());
-        if (folders.has(shard.id())) {
-          dispose(shard, catalog);
-        }
-      }
-    }
-  }
-
-  /** A shard that is still here makes this check as it opens. */
-  private void fenceForLostCommits(Shard shard, Catalog catalog) throws IOException {
-    ShardFolder folder = folders.of(shard.id());
-    if (hasHistory(shard, catalog)
-        && new Disposal(world, catalog, shard, folder.provenance()).holdsLostCommits(folder)) {
-      Fiber.await(LostCommits.fence(world.ledger(), shard));
-      unlessClosed(() -> folders.setAside(shard.id()));
-    }
-  }
-
   /**
-   * Whether others have taken over all that it has of shards which have moved or split. It blocks.
+   * Keeps one shard from being started until {@link #release}, so that its folder can be deleted.
+   * False unless the caller's layout is the one that it follows.
    */
-  boolean handOver() throws IOException {
-    Catalog catalog = Fiber.await(world.ledger().snapshot());
-    if (epoch() < catalog.layout().epoch()) {
+  synchronized boolean claim(int shard, Layout known) {
+    if (closed.isDone() || known.epoch() != epoch() || shard >= known.shards().size()) {
+      doubtLayout();
       return false;
     }
-    for (Shard shard : catalog.layout().shards()) {
-      if ((shard.retired() || !isHere(shard))
-          && hasHistory(shard, catalog)
-          && !catalog.outages().covers(shard.store())
-          && !handOver(shard, catalog)) {
-        return false;
-      }
-    }
+    claim = new Claim(shard, known.epoch());
     return true;
   }
 
-  /** Offers a shard's history to its successors, and says whether they hold it and the data. */
-  private boolean handOver(Shard shard, Catalog catalog) throws IOException {
-    Successors successors = new Successors(world.network(), catalog);
-    if (!hasHistory(shard, catalog)) {
-      return successors.hold(shard);
-    }
-    unlessClosed(
-        () -> {
-          if (get(shard.id()) == null) {
-            // A crash leaves the last changes in a file that is not listed.
-            ChangeParts.sealIn(
-                ChangeLog.folderIn(folders.of(shard.id()).path(), catalog.timeline().name()));
-          }
-        });
-    return successors.takeOver(shard);
-  }
-
-  /** Whether a shard's folder is of the catalog's own cluster and history. */
-  private boolean hasHistory(Shard shard, Catalog catalog) {
-    Provenance found = folders.of(shard.id()).provenance();
-    return found != null
-        && found.history() == catalog.timeline().name()
-        && found.shard().isIn(catalog.layout())
-        && !folders.isForeign(shard.id(), catalog.timeline().firstEra());
-  }
-
-  private synchronized void stop(int shard) {
-    HostedShard hosted = get(shard);
-    if (hosted != null) {
-      @Nullable HostedShard[] next = shards.clone();
-      next[shard] = null;
-      shards = next;
-      hosted.stop().join();
+  /** Starts the claimed shard, if a layout that came meanwhile calls for that. */
+  synchronized void release() {
+    boolean outdated = requireNonNull(claim).epoch() != epoch();
+    claim = null;
+    if (outdated && !closed.isDone()) {
+      place(layout(), layout());
     }
   }
 
-  private void dispose(Shard shard, Catalog catalog) throws IOException {
-    int id = shard.id();
-    if (folders.isForeign(id, catalog.timeline().firstEra())) {
-      unlessClosed(() -> folders.setAsideIfForeign(id, catalog.timeline().firstEra()));
-      return;
-    }
-    Disposal disposal = new Disposal(world, catalog, shard, folders.of(id).provenance());
-    if (!disposal.mayTouch()) {
-      return;
-    }
-    // The shard ran on after the catalog was read, so a later commit waits for a later catalog.
-    long commit = folders.lastCommit(id);
-    boolean covered = commit <= catalog.version();
-    if (shard.isSalvaged()
-        || folders.isLeftBehind(id, catalog.layout(), catalog.timeline())
-        || (covered && commit > catalog.lastCommit(id))) {
-      unlessClosed(() -> folders.setAside(id));
-    } else if (covered && Fiber.await(disposal.mayDelete())) {
-      LOG.info("deleting shard id {}, which this node no longer holds", id);
-      unlessClosed(() -> folders.delete(id));
-    }
-  }
-
-  private synchronized void unlessClosed(Blocking.Step step) throws IOException {
-    if (!closed.isDone()) {
+  /** Runs a step on the folder of a shard that is not hosted, and cannot start meanwhile. */
+  synchronized void unlessHosted(int shard, Blocking.Step step) throws IOException {
+    if (get(shard) == null) {
       step.run();
     }
+  }
+
+  /** Completes once the shard's folder is closed. */
+  synchronized CompletableFuture<?> stop(int shard) {
+    HostedShard hosted = get(shard);
+    if (hosted == null) {
+      return CompletableFuture.completedFuture(true);
+    }
+    @Nullable HostedShard[] next = shards.clone();
+    next[shard] = null;
+    shards = next;
+    return hosted.stop();
   }
 
   @Override

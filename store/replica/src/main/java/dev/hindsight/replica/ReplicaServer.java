@@ -48,6 +48,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
 
   private final String self;
   private final Hosting hosting;
+  private final ShardSweeper sweeper;
   private final DiskWatch watch;
 
   private final ShardFolders folders;
@@ -68,11 +69,9 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
             keeperDisk,
             new SecureRandom(),
             Keeper.USUAL_LOG_BYTES);
-    hosting =
-        new Hosting(
-            new ReplicaContext(network, ledger, LoopClock.CALLERS, keeper::metadata),
-            folders,
-            keeper);
+    ReplicaContext world = new ReplicaContext(network, ledger, LoopClock.CALLERS, keeper::metadata);
+    hosting = new Hosting(world, folders, keeper);
+    sweeper = new ShardSweeper(world, folders, hosting);
     watch = new DiskWatch(folder);
   }
 
@@ -87,7 +86,8 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     ReplicaServer server = new ReplicaServer(folder, network, ledger, members);
     network.serve(Service.REPLICA, server::handle);
     network.serve(Service.KEEPER, server.keeper);
-    server.hosting.start();
+    server.sweeper.start();
+    server.hosting.start(server.sweeper::wake);
     server.keeperDisk.scheduleWithFixedDelay(
         server.keeper::scrub, Keeper.SCRUB_MILLIS, Keeper.SCRUB_MILLIS, TimeUnit.MILLISECONDS);
     return server;
@@ -306,7 +306,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
     ReplicaRequest request = ReplicaRequest.decode(in);
     return switch (request) {
       case ReplicaRequest.KeepVersions(List<Long> versions) -> {
-        hosting.keep(versions);
+        sweeper.keep(versions);
         yield NO_REPLY;
       }
       case ReplicaRequest.ListRemains(String store) ->
@@ -333,7 +333,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       case ReplicaRequest.ReadStateFile read ->
           Blocking.call(ASIDE, () -> RollbackCheckpoints.read(lentFolder(shard).path(), read));
       case ReplicaRequest.HandOver _ ->
-          Blocking.call(ASIDE, () -> new Encoder(8).bool(hosting.handOver()).toBytes());
+          Blocking.call(ASIDE, () -> new Encoder(8).bool(sweeper.handOver()).toBytes());
       case ReplicaRequest.ReadChangeFile read ->
           Blocking.call(ASIDE, () -> ChangeFiles.read(changesOf(shard, read.history()), read));
       case ReplicaRequest.Count count ->
@@ -355,7 +355,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
                         .toBytes());
       }
       case ReplicaRequest.LoadState load when load.running() -> {
-        hosting.keepForLoad(shard);
+        sweeper.keepForLoad(shard);
         yield handle(lifeOf(shard), request);
       }
       default -> handle(lifeOf(shard), request);
@@ -485,6 +485,7 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
   @Override
   public synchronized void close() {
     watch.close();
+    sweeper.close();
     hosting.close();
     if (!keeperDisk.isShutdown()) {
       keeper.close();

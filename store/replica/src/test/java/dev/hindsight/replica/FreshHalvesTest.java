@@ -14,6 +14,7 @@ import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 class FreshHalvesTest {
   private static final List<Quad> QUADS = quads(RIGHT, 0, 300);
 
+  private final CompletableFuture<Boolean> handover = new CompletableFuture<>();
   private LocalCluster cluster;
 
   @BeforeEach
@@ -33,7 +35,22 @@ class FreshHalvesTest {
 
   @AfterEach
   void stop() {
+    handover.complete(false);
     cluster.close();
+  }
+
+  private void dropFromAAndHoldTheHandover(int dropped) {
+    CompletableFuture<Boolean> asked = new CompletableFuture<>();
+    cluster.unreachable =
+        (shard, request) -> {
+          if (shard != dropped || !(request instanceof ReplicaRequest.Probe)) {
+            return false;
+          }
+          asked.complete(true);
+          return handover.join();
+        };
+    cluster.amend(new LayoutChange.DropNode(dropped, "a"));
+    await(asked::isDone);
   }
 
   @Test
@@ -59,6 +76,26 @@ class FreshHalvesTest {
 
     assertFalse(cluster.server("a").awaited().contains("shard"), cluster.server("a")::awaited);
     assertTrue(cluster.server("b").awaited().contains("shard right/"));
+  }
+
+  @Test
+  void halvesOpenWhileTheirNodeHandsAnotherShardOver() {
+    dropFromAAndHoldTheHandover(0);
+    cluster.amend(new LayoutChange.SplitShard(2));
+
+    assertEquals(Set.copyOf(QUADS), cluster.content("a"));
+  }
+
+  @Test
+  void aShardThatComesBackWhileItIsHandedOverOpensAgain() {
+    dropFromAAndHoldTheHandover(2);
+    cluster.amend(new LayoutChange.AddFollower(2, "a"));
+    cluster.amend(new LayoutChange.SplitShard(0));
+    await(() -> cluster.server("a").status().stream().anyMatch(half -> half.shard() == 3));
+    assertTrue(cluster.server("a").status().stream().noneMatch(each -> each.shard() == 2));
+    handover.complete(false);
+
+    assertEquals(Set.copyOf(QUADS), cluster.content("a"));
   }
 
   @Test

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fills one batch on a virtual thread while the other is used. A merge of hundreds of other nodes'
- * segments would otherwise wait for one round trip after another. If that thread has not begun by the
- * time the batch is needed, as on saturated cores, the caller fills it. For one thread.
+ * segments would otherwise wait for one round trip after another. If that thread has not begun by
+ * the time the batch is needed, as on saturated cores, the caller fills it. For one thread.
  */
 public final class ReadAhead<B> implements AutoCloseable {
   /** The filling of one batch, by whichever thread takes it first. */
