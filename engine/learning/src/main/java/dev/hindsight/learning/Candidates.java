@@ -24,6 +24,25 @@ final class Candidates {
 
   private Candidates() {}
 
+  /** The share of the work of the plan in use that the best plan in sight would save. */
+  static double expectedSaving(KnownClass knownClass, CardinalityModel model) {
+    Selection selection = knownClass.selected();
+    Catalog catalog = selection.catalog();
+    Estimates likeliest = model.likeliest();
+    double current = knownClass.cost(catalog, likeliest, selection.plan().choices()).costMicros();
+    return Stream.concat(
+            Stream.of(knownClass.choose(catalog, likeliest)),
+            exemplars(knownClass).map(plan -> knownClass.cost(catalog, likeliest, plan)))
+        .filter(plan -> !knownClass.classState.verdicts.containsKey(plan.id()))
+        .mapToDouble(plan -> 1 - plan.costMicros() / Math.max(1, current))
+        .max()
+        .orElse(0);
+  }
+
+  private static Stream<Choices> exemplars(KnownClass knownClass) {
+    return knownClass.exemplars().map(sibling -> sibling.selected().plan().choices());
+  }
+
   /** The most promising plan that has not lost a trial, if the model sees any. */
   static @Nullable Choices next(
       KnownClass knownClass, Selection selection, CardinalityModel model) {
@@ -35,8 +54,11 @@ final class Candidates {
     Estimates likeliest = model.likeliest();
     double bar = knownClass.cost(catalog, likeliest, incumbent).costMicros();
 
-    Choices best =
-        knownClass.choose(catalog, classState.misses % 2 == 0 ? model.cautious() : likeliest);
+    Optional<Choices> inherited = exemplars(knownClass).filter(isNew).findFirst();
+    if (inherited.isPresent()) {
+      return knownClass.cost(catalog, likeliest, inherited.get());
+    }
+    Choices best = knownClass.choose(catalog, classState.misses % 2 == 0 ? model.cautious() : likeliest);
     if (isNew.test(best) && best.costMicros() < PairedComparison.MARGIN * bar) {
       return knownClass.cost(catalog, likeliest, best);
     }

@@ -57,6 +57,9 @@ final class ClassState {
    */
   double gain = 1;
 
+  /** The share of a heavy class's work that the model's best plan is expected to save. */
+  double lostShare = 1;
+
   double microsSinceSearch;
   double lastSearchMicros;
 

@@ -24,6 +24,11 @@ final class Execution {
   private final Query query;
   private final Replanner replanner;
 
+  private Work spent = Work.NONE;
+
+  /** How far the last attempt had come, if it ended in an error. */
+  private @Nullable RunStats stopped;
+
   private boolean detoured;
   private PlanSource source;
 
@@ -54,41 +59,29 @@ final class Execution {
   /** The last attempt, with the work of all. */
   RunStats run(ResultSink sink) {
     long start = Time.nanos();
-    Work spent = Work.NONE;
     while (true) {
       RunStats run = attempt(sink);
-      spent = spent.plus(run.work());
-      detoured |= run.detoured();
-      // An analysis counts steps out of their planned places too, which would mislead history.
-      RunStats recorded = sink.clock() == null ? run : run.withoutCounts();
+      RunStats recorded = count(run, sink);
       if (run.finished()) {
-        finished(recorded, spent.micros(), Time.nanos() - start);
+        finished(recorded, Time.nanos() - start);
         return run.withWork(spent);
       }
-      report(RunTotals.whole(Sample.Kind.FAILURE, knownClass, plan(), query, recorded, 0), 0, null);
+      report(cutOff(recorded), null, Observation.End.FAILED);
       replanner.restart();
       source = PlanSource.REPLANNED;
     }
   }
 
   private RunStats attempt(ResultSink sink) {
+    stopped = null;
     try {
       sink.plan(query.shown(plan().id()), source);
-      return engine.run(query, plan(), new Budget(replanner.budget(), replanner::overrun), sink);
+      Budget budget =
+          new Budget(
+              replanner.budget(), Double.POSITIVE_INFINITY, replanner::overrun, run -> stopped = run);
+      return engine.run(query, plan(), budget, sink);
     } catch (HindsightException failure) {
-      boolean gaveUp =
-          failure.code() == ErrorCode.CANCELLED || failure.code() == ErrorCode.DEADLINE;
-      recorder.whole(
-          new Observation(
-              knownClass,
-              selection,
-              RunTotals.failure(knownClass, plan(), query),
-              query,
-              0,
-              false,
-              0,
-              null,
-              gaveUp));
+      failed(failure.code(), sink);
       // What the baseline can answer must not fail because another plan needs more memory.
       if (failure.code() != ErrorCode.MEMORY_LIMIT
           || plan().id().equals(selection.baseline().id())
@@ -101,19 +94,52 @@ final class Execution {
     }
   }
 
-  private void finished(RunStats run, double spent, long nanos) {
+  /** Adds an attempt's work to the query's, and returns what history is to hear of it. */
+  private RunStats count(RunStats run, ResultSink sink) {
+    spent = spent.plus(run.work());
+    detoured |= run.detoured();
+    // An analysis counts steps out of their planned places too, which would mislead history.
+    return sink.clock() == null ? run : run.withoutCounts();
+  }
+
+  private void finished(RunStats run, long nanos) {
+    knownClass.noteWork(query, selection, spent.micros());
     if (plan() == selection.plan()) {
       recorder.finished(knownClass, selection, query, run, nanos);
     } else {
       report(
           RunTotals.whole(Sample.Kind.OUTLIER, knownClass, plan(), query, run, nanos),
-          spent,
-          plan().choices());
+          plan().choices(),
+          Observation.End.ANSWERED);
     }
   }
 
-  private void report(Sample sample, double micros, @Nullable Choices rescue) {
+  /** A run that was stopped from outside still shows which steps gave more rows than was thought. */
+  private void failed(ErrorCode code, ResultSink sink) {
+    boolean gaveUp = code == ErrorCode.CANCELLED || code == ErrorCode.DEADLINE;
+    if (!gaveUp || stopped == null) {
+      report(
+          RunTotals.failure(knownClass, plan(), query),
+          null,
+          gaveUp ? Observation.End.ABANDONED : Observation.End.FAILED);
+      return;
+    }
+    Sample sample = cutOff(count(stopped, sink));
+    boolean tooSlow =
+        !query.deadline().isCancelled() && !detoured && spent.micros() >= Forecast.HEAVY_MICROS;
+    if (tooSlow) {
+      knownClass.noteWork(query, selection, Replanner.CUT_OFF_FACTOR * spent.micros());
+    }
+    report(sample, null, tooSlow ? Observation.End.TOO_SLOW : Observation.End.ABANDONED);
+  }
+
+  private Sample cutOff(RunStats run) {
+    return RunTotals.whole(Sample.Kind.FAILURE, knownClass, plan(), query, run, 0);
+  }
+
+  private void report(Sample sample, @Nullable Choices rescue, Observation.End end) {
     recorder.whole(
-        new Observation(knownClass, selection, sample, query, micros, detoured, 0, rescue, false));
+        new Observation(
+            knownClass, selection, sample, query, spent.micros(), detoured, 0, rescue, end));
   }
 }

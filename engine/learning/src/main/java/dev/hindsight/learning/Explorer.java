@@ -1,5 +1,7 @@
 package dev.hindsight.learning;
 
+import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
 import dev.hindsight.core.Time;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.PlanComparison;
@@ -16,18 +18,27 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks for better plans, where most work is spent, within a budget.
+ * Looks for better plans, where most time is lost, within a budget.
  *
  * <p>Searches that find nothing are paid for from a purse that fills with a small share of the work
  * that users' queries do, and a larger share of the work that learning has saved them. Every second
  * miss doubles the work that a class must do before its next search, so a settled workload pays
  * next to nothing.
+ *
+ * <p>Heavy classes have a purse of their own. Their queries come seldom and one trial costs as much
+ * as a run, so they pay in a far larger share, which halves as a shape's searches keep failing.
  */
 final class Explorer {
   private static final double SHARE_OF_WORK = 0.02;
   private static final double SHARE_OF_SAVINGS = 0.02;
   private static final double MOST_SAVINGS_COUNTED = 3;
   private static final double FULL_PURSE_MICROS = 2_000_000;
+  private static final double SHARE_OF_HEAVY_WORK = 0.25;
+  private static final double FULL_HEAVY_PURSE_MICROS = 30_000_000;
+  private static final int CORES_PER_HEAVY_SEARCH = 4;
+
+  /** The model may see no better plan where there is one. */
+  private static final double LEAST_LOST_SHARE = 0.1;
 
   /** A win pays in what its plan saves in this many runs, so searching is quick while it pays. */
   private static final int REWARD_RUNS = 10;
@@ -39,7 +50,7 @@ final class Explorer {
   private static final int LEAST_QUERIES_TO_ENTER = 7;
 
   private static final int MAX_RUNNING = 16;
-  private static final int WIDENING = 3;
+  
   private static final int MAX_WAITING = 4_096;
   private static final int LEAST_QUERIES = 2;
 
@@ -65,12 +76,14 @@ final class Explorer {
   private final Selector selector;
   private final RegressionGuard guard;
   private final SearchOrder turns;
-  private final Set<KnownClass> waiting = new HashSet<>();
-  private double purseMicros = FULL_PURSE_MICROS;
-  private int running;
+  private final SearchBudget light = new SearchBudget(FULL_PURSE_MICROS, MAX_RUNNING);
+  private final SearchBudget heavy =
+      new SearchBudget(
+          FULL_HEAVY_PURSE_MICROS,
+          Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_HEAVY_SEARCH));
 
-  /** How many may run at once. Only searches that keep winning may make users feel them. */
-  private int width = MAX_RUNNING;
+  /** The classes whose search is due, each with the purse that is to pay for it. */
+  private final Map<KnownClass, SearchBudget> waiting = new HashMap<>();
 
   Explorer(TrialRunner laboratory, Selector selector, RegressionGuard guard, SearchOrder turns) {
     this.turns = turns;
@@ -87,7 +100,10 @@ final class Explorer {
   void onTraffic(KnownClass knownClass, double micros, long nowNanos) {
     double saved = knownClass.selected().isLearned() ? knownClass.classState.gain - 1 : 0;
     double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
-    deposit(share * micros);
+    light.deposit(share * micros);
+    if (micros >= Forecast.HEAVY_MICROS && knownClass.classState.panel.isHeavy()) {
+      heavy.deposit(halved(SHARE_OF_HEAVY_WORK * micros, knownClass.shape.heavyMisses / 2));
+    }
     turns.catchUp(knownClass);
     knownClass.classState.microsSinceSearch += micros;
     if (enlist(knownClass) && !knownClass.classState.onTrial) {
@@ -98,34 +114,33 @@ final class Explorer {
 
   /** Starts as many trials as there is room and budget for. */
   void advance() {
-    if (running >= width || purseMicros <= 0) {
+    if (!light.hasRoom() && !heavy.hasRoom()) {
       return;
     }
     long start = Time.nanos();
-    waiting.forEach(turns::catchUp);
-    waiting.removeIf(knownClass -> !isDue(knownClass));
+    waiting.keySet().forEach(turns::catchUp);
+    waiting.keySet().removeIf(knownClass -> !isDue(knownClass));
     do {
       KnownClass knownClass =
-          waiting.stream()
+          waiting.entrySet().stream()
+              .filter(entry -> entry.getValue().hasRoom())
+              .map(Map.Entry::getKey)
               .filter(candidate -> !candidate.classState.onTrial && turns.isMine(candidate, start))
-              .max(Comparator.comparingDouble(Explorer::promise))
+              .max(Comparator.comparingDouble(it -> promise(it) * it.classState.lostShare))
               .orElse(null);
       if (knownClass == null) {
         return;
       }
-      waiting.remove(knownClass);
-      search(knownClass);
-    } while (running < width && purseMicros > 0 && Time.nanos() - start < MAX_TURN_NANOS);
-  }
-
-  private void deposit(double micros) {
-    purseMicros = Math.min(FULL_PURSE_MICROS, purseMicros + micros);
+      search(knownClass, requireNonNull(waiting.remove(knownClass)));
+    } while (Time.nanos() - start < MAX_TURN_NANOS);
   }
 
   private static double promise(KnownClass knownClass) {
-    return Math.scalb(
-        knownClass.classState.microsSinceSearch,
-        -Math.min(knownClass.classState.misses / 2, MAX_DOUBLINGS));
+    return halved(knownClass.classState.microsSinceSearch, knownClass.classState.misses / 2);
+  }
+
+  private static double halved(double value, int times) {
+    return Math.scalb(value, -Math.min(times, MAX_DOUBLINGS));
   }
 
   private static boolean isDue(KnownClass knownClass) {
@@ -144,45 +159,49 @@ final class Explorer {
     if (waiting.size() >= MAX_WAITING) {
       waiting.clear(); // Those with traffic come back.
     }
-    return isDue(knownClass) && waiting.add(knownClass);
+    if (waiting.containsKey(knownClass) || !isDue(knownClass)) {
+      return false;
+    }
+    boolean isHeavy = knownClass.classState.panel.isHeavy();
+    knownClass.classState.lostShare =
+        isHeavy ? Math.max(halved(LEAST_LOST_SHARE, knownClass.shape.heavyMisses / 2), Candidates.expectedSaving(knownClass, model(knownClass))) : 1;
+    waiting.put(knownClass, isHeavy ? heavy : light);
+    return true;
   }
 
-  private void search(KnownClass knownClass) {
+  private CardinalityModel model(KnownClass knownClass) {
+    knownClass.fanOuts = Map.copyOf(knownClass.classState.history.steps());
+    return selector.beliefs(knownClass);
+  }
+
+  private void search(KnownClass knownClass, SearchBudget purse) {
     Selection selection = knownClass.selected();
     double start = threadMicros();
-    knownClass.fanOuts = Map.copyOf(knownClass.classState.history.steps());
-    Choices candidate = Candidates.next(knownClass, selection, selector.beliefs(knownClass));
+    Choices candidate = Candidates.next(knownClass, selection, model(knownClass));
     double planningMicros = threadMicros() - start;
     if (candidate == null || selection.pinned() || knownClass.classState.panel.isEmpty()) {
-      missed(knownClass, planningMicros, true);
+      missed(knownClass, purse, planningMicros, true);
       return;
     }
     PreparedPlan challenger = selector.prepare(knownClass, candidate);
     List<QuerySample.Recent> panel = knownClass.classState.panel.shuffled();
-    // Set aside until it ends, or many heavy searches could start on the same money.
+    
     double stake =
-        Math.min(
-            Trial.BUDGET_MICROS, panel.stream().mapToDouble(QuerySample.Recent::micros).sum() / 2);
-    purseMicros -= stake;
-    running++;
+        Math.min( Trial.budgetFor(panel), panel.stream().mapToDouble(QuerySample.Recent::micros).sum() / 2);
+    purse.begin(stake);
     knownClass.classState.onTrial = true;
     turns.tell(knownClass);
     laboratory
-        .run(
-            knownClass,
-            trial -> {
+        .run( knownClass, panel, trial -> {
               Fiber.becomeLong(); // Nothing is timed, so users may go first.
               return trial.challenge(challenger, selection, panel);
             })
         .thenCompose(outcome -> vet(knownClass, selection, challenger, outcome))
         .thenAccept(
             outcome -> {
-              running--;
-              deposit(stake);
+              purse.end(stake);
               knownClass.classState.onTrial = false;
-              judge(
-                  knownClass,
-                  selection,
+              judge( knownClass, purse, selection,
                   challenger,
                   outcome.result(),
                   planningMicros + outcome.spentMicros());
@@ -212,7 +231,7 @@ final class Explorer {
     List<Trial.Bout> bouts =
         Trial.Bout.all(knownClass, selection, challenger, knownClass.classState.panel.shuffled());
     return laboratory
-        .run(knownClass, trial -> trial.duel(PlanComparison.forEntry(), bouts))
+        .duel(knownClass, PlanComparison.forEntry(), bouts)
         .thenApply(
             timed -> {
               PlanComparison duel = timed.result();
@@ -229,7 +248,7 @@ final class Explorer {
       KnownClass knownClass, Selection tried, PairedComparison comparison) {
     return !knownClass.classState.revoked
         && gain(knownClass, tried, Math.max(comparison.ratio(), comparison.medianRatio()))
-            >= CLEAR_GAIN;
+            >= (comparison.isHeavy() ? 1 / PairedComparison.MARGIN : CLEAR_GAIN);
   }
 
   /** The baseline's work over that of a challenger which needs this share of the incumbent's. */
@@ -237,15 +256,14 @@ final class Explorer {
     return (tried.isLearned() ? knownClass.classState.gain : 1) / Math.max(1e-6, ratio);
   }
 
-  private void judge(
-      KnownClass knownClass,
+  private void judge( KnownClass knownClass, SearchBudget purse,
       Selection tried,
       PreparedPlan challenger,
       @Nullable Result result,
       double micros) {
     Selection now = knownClass.selected();
     if (result == null || now.plan() != tried.plan() || now.pinned()) {
-      missed(knownClass, micros, false);
+      missed(knownClass, purse, micros, false);
       return;
     }
 
@@ -265,13 +283,17 @@ final class Explorer {
       guard.adopt(knownClass, challenger, comparison.meanMicros(), "needed " + evidence + bound);
       if (!knownClass.selected().plan().id().equals(challenger.id())) {
         // Decisions no longer reach a class whose shape was evicted. It would win again for ever.
-        missed(knownClass, micros, false);
+        missed(knownClass, purse, micros, false);
         return;
       }
       knownClass.classState.gain = gain(knownClass, tried, comparison.ratio());
       double savedPerRun = comparison.meanMicros() * (1 / Math.max(1e-6, comparison.ratio()) - 1);
-      deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));
-      width = Math.min(MAX_RUNNING, width + WIDENING);
+      purse.deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));
+      purse.widen();
+      if (comparison.isHeavy()) {
+        knownClass.isExemplar = true;
+        knownClass.shape.heavyMisses = 0;
+      }
       knownClass.classState.misses = 0;
       turns.tell(knownClass);
       enlist(knownClass);
@@ -280,19 +302,20 @@ final class Explorer {
     if (result.slow()) {
       knownClass.classState.reject(
           challenger.choices().id(), "needed " + evidence + ", but was slower than the baseline");
-    } else if (comparison.ratio() > PairedComparison.MARGIN
+    } else if (comparison.ratio() > comparison.margin()
         || comparison.pairs() == QuerySample.SIZE) {
       knownClass.classState.reject(
           challenger.choices().id(), "not clearly better: needed at least " + evidence);
     }
-    width = Math.max(1, width - 1);
-    missed(knownClass, micros, micros < Trial.BUDGET_MICROS);
+    purse.narrow();
+ missed(knownClass, purse, micros, purse == heavy || micros < Trial.BUDGET_MICROS);
   }
 
   /** Unless {@code mayGoOn}, the next search waits for more of the class's queries. */
-  private void missed(KnownClass knownClass, double micros, boolean mayGoOn) {
+  private void missed(KnownClass knownClass, SearchBudget purse, double micros, boolean mayGoOn) {
     ClassState classState = knownClass.classState;
-    purseMicros -= micros;
+    purse.deposit(-micros);
+ knownClass.shape.heavyMisses += purse == heavy && micros >= Forecast.HEAVY_MICROS / 2 ? 1 : 0;
     classState.lastSearchMicros = micros;
     if (classState.misses % MISSES_TO_RETRY == MISSES_TO_RETRY - 1) {
       classState.verdicts.clear();

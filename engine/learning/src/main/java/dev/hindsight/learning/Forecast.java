@@ -14,6 +14,9 @@ record Forecast(double mean, double typical, double low, double high, long runs)
   /** Below this, planning again costs about as much as it could save. */
   static final double LEAST_BUDGET_MICROS = 2_000;
 
+  /** From this much work on, one run costs far more than planning, and trials must be few. */
+  static final double HEAVY_MICROS = 20_000;
+
   private static final double BUDGET_FACTOR = 6;
   private static final double PRIOR_SPREAD = 1.2;
   private static final double NORMAL_QUANTILE = 2.1;

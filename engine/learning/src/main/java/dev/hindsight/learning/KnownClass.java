@@ -1,5 +1,6 @@
 package dev.hindsight.learning;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -54,6 +55,9 @@ final class KnownClass {
   /** The query that a trial is running, or ran last. */
   volatile @Nullable Query replaying;
 
+  /** Whether its learned plan beat a heavy one here, so that new classes may start on it. */
+  volatile boolean isExemplar;
+
   final RestartCredit restarts = new RestartCredit();
 
   /** Owned by the learning thread. */
@@ -62,6 +66,9 @@ final class KnownClass {
   private final Set<Integer> heavyConstants = ConcurrentHashMap.newKeySet();
 
   private volatile boolean hasHeavyConstants;
+
+  /** Null until one of its runs has been heavy, so that light classes pay nothing for it. */
+  private volatile @Nullable WorkByConstants workByConstants;
 
   KnownClass(KnownShape shape, long key) {
     this.shape = shape;
@@ -95,6 +102,32 @@ final class KnownClass {
 
   void update(UnaryOperator<Selection> change) {
     selection.updateAndGet(current -> change.apply(requireNonNull(current)));
+  }
+
+  void noteWork(Query query, Selection ran, double micros) {
+    WorkByConstants known = workByConstants;
+    if (known == null && micros >= Forecast.HEAVY_MICROS) {
+      known = new WorkByConstants();
+      workByConstants = known;
+    }
+    if (known != null) {
+      known.put(query, ran, micros);
+    }
+  }
+
+  /** The work of the last run with the query's constants, or else the class's mean. */
+  double predictedMicros(Query query, Selection current) {
+    WorkByConstants known = workByConstants;
+    double mean = current.forecast().mean();
+    return known == null ? mean : known.getOrDefault(query, current, mean);
+  }
+
+  /** The other classes of its shape, in the same place, that run a plan which beat a heavy one. */
+  Stream<KnownClass> exemplars() {
+    return shape.knownClasses.values().stream()
+        .filter(sibling -> sibling != this && sibling.isExemplar)
+        .filter(sibling -> ShapeClass.isOnCopy(sibling.shapeClass()) == ShapeClass.isOnCopy(shapeClass()))
+        .filter(sibling -> sibling.selected().isLearned() && !sibling.selected().pinned());
   }
 
   boolean knowsAsHeavy(Query query) {

@@ -40,6 +40,9 @@ final class KnownShape {
   /** Owned by the learning thread. */
   final ShapeTraffic traffic = new ShapeTraffic();
 
+  /** Searches in a row that found nothing for a heavy class. Owned by the learning thread. */
+  int heavyMisses;
+
   /** Its queries that the result cache answered. They are no part of its traffic. */
   final LongAdder cached = new LongAdder();
 

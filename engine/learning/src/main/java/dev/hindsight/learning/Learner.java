@@ -163,11 +163,15 @@ public final class Learner implements QueryRunner, AutoCloseable {
     }
   }
 
-  /** About how much CPU time the query will take, on all nodes. It plans a shape that is new. */
+  /**
+   * About how much CPU time the query will take, on all nodes: by its own constants where they have
+   * lately run in a heavy class, or timed out. It plans a shape that is new.
+   */
   public double predictedMicros(Query query) {
     KnownShape shape = shapes.find(query.shape().id());
-    Selection selection = shape == null ? null : shape.knownClassOf(query).selection.get();
-    if (selection == null) {
+    KnownClass knownClass = shape == null ? null : shape.knownClassOf(query);
+    Selection selection = knownClass == null ? null : knownClass.selection.get();
+    if (knownClass == null || selection == null) {
       return FIRST_ESTIMATE_SHARE
           * selector
               .select(knownClassOf(query), query.catalog(), query.deadline())
@@ -176,8 +180,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
     }
     return skipsHistory(query)
         ? selection.baseline().choices().costMicros()
-        : selection.forecast().mean();
-  }
+        : knownClass.predictedMicros(query, selection); }
 
   /** Which plan the query gets and why. With {@code analyze} it runs, for its actual rows. */
   public Map<String, Object> explain(Query query, boolean analyze) {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * @param detoured whether a stall added to that
  * @param covered how many of the runs their forecast's interval held
  * @param rescue the plan that finished a run which its first plan did not
- * @param abandoned whether the query was cancelled or ran past its deadline
  */
 record Observation(
     KnownClass knownClass,
@@ -24,4 +23,21 @@ record Observation(
     boolean detoured,
     long covered,
     @Nullable Choices rescue,
-    boolean abandoned) {}
+    End end) {
+  /** What became of the query. */
+  enum End {
+    ANSWERED,
+    /** This attempt gave way to another, or to an error that says nothing of its cost. */
+    FAILED,
+    /** Its own work kept it past its deadline, so it would have needed more than {@code micros}. */
+    TOO_SLOW,
+    /** Its user cancelled it, or something other than its work kept it past its deadline. */
+    ABANDONED
+  }
+
+  /** The time that its user waited for the answer, or 0 if that is not known. */
+  long nanos() {
+    var latency = sample.runs().logLatency();
+    return latency.weight() == 1 ? Math.round(Math.exp(latency.mean())) : 0;
+  }
+}

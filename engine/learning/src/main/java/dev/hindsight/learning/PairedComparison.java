@@ -9,9 +9,14 @@ import java.util.List;
  *
  * <p>It is the ratio of the sums that counts, since that is what throughput follows. The challenger
  * wins when the 95% upper bound on that ratio is under {@link #MARGIN}.
+ *
+ * <p>Heavy runs are too dear to repeat until a small gain is certain, and so is guarding one. There
+ * the challenger must gain much, is cut off sooner, and wins on a few pairs.
  */
 final class PairedComparison {
   static final double MARGIN = 0.92;
+
+  static final double HEAVY_MARGIN = 0.72;
 
   /** Where proofs leave nothing to ask, every plan costs next to nothing, and none may win. */
   private static final double LEAST_SAVING_MICROS = 5;
@@ -34,18 +39,30 @@ final class PairedComparison {
   };
 
   private final List<double[]> pairs = new ArrayList<>();
-  private final double slack;
+  private final double incumbentMean;
+  private final int queries;
   private double challenger;
   private double incumbent;
 
-  /** The challenger may fall behind by half of the incumbent's mean run, and no more. */
-  PairedComparison(double incumbentMean) {
-    slack = incumbentMean / 2;
+  /** For a trial that has so many queries to draw on. */
+  PairedComparison(double incumbentMean, int queries) {
+    this.incumbentMean = incumbentMean;
+    this.queries = queries;
+  }
+
+  boolean isHeavy() {
+    return incumbentMean >= Forecast.HEAVY_MICROS;
+  }
+
+  /** The ratio that the challenger has to stay under. */
+  double margin() {
+    return isHeavy() ? HEAVY_MARGIN : MARGIN;
   }
 
   /** The work at which the challenger has lost, where the incumbent needed this much. */
   double cutOff(double incumbentMicros) {
-    return incumbent + incumbentMicros + slack - challenger;
+    double both = incumbent + incumbentMicros;
+    return (isHeavy() ? MARGIN * both : both + incumbentMean / 2) - challenger;
   }
 
   void add(double challengerMicros, double incumbentMicros) {
@@ -94,13 +111,18 @@ final class PairedComparison {
   /** Only once the pairs weigh as much as a mean run, lest light queries alone decide. */
   boolean isWon() {
     return !pairs.isEmpty()
-        && incumbent >= 2 * slack
+        && incumbent >= incumbentMean
         && incumbent - challenger >= LEAST_SAVING_MICROS * pairs.size()
-        && upperBound() < MARGIN;
+        && ratio() < margin()
+        && (upperBound() < MARGIN || isWonOnFewPairs());
+  }
+
+  private boolean isWonOnFewPairs() {
+    return isHeavy() && pairs.size() >= Math.clamp(queries, 2, LEAST_PAIRS) && medianRatio() < MARGIN;
   }
 
   /** Whether it is no better, over queries that include a fair share of the heavy ones. */
   boolean isHopeless() {
-    return pairs.size() >= 2 && incumbent >= 3 * slack && ratio() > MARGIN;
+    return pairs.size() >= 2 && incumbent >= 1.5 * incumbentMean && ratio() > margin();
   }
 }

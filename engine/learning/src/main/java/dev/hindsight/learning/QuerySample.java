@@ -25,8 +25,16 @@ final class QuerySample {
 
   private static final Deadline PAST = Deadline.afterMillis(0);
 
-  /** A query that was answered lately, and the work that a plan needed for it. */
-  record Recent(Query query, String plan, double micros) {}
+  /**
+   * A query that ran lately, and the work that a plan needed for it. If it timed out, it needed more.
+   *
+   * @param nanos how long its answer took, or 0 if that is not known
+   */
+  record Recent(Query query, String plan, double micros, long nanos) {
+    Recent(Query query, String plan, double micros) {
+      this(query, plan, micros, 0);
+    }
+  }
 
   private record Entry(Recent recent, long offeredNanos) {}
 
@@ -83,6 +91,12 @@ final class QuerySample {
 
   void clear() {
     entries.clear();
+  }
+
+  /** Whether the mean work of its queries is heavy. */
+  boolean isHeavy() {
+    return entries.stream().mapToDouble(entry -> entry.recent.micros).average().orElse(0)
+        >= Forecast.HEAVY_MICROS;
   }
 
   boolean isEmpty() {

@@ -59,6 +59,10 @@ final class RegressionGuard {
       Caffeine.newBuilder().maximumSize(MAX_WAITING).executor(Runnable::run).build();
 
   private int running;
+
+  /** Those of them that may take seconds, for which the others must not wait. */
+  private int runningHeavy;
+
   private long adoptions;
   private long renewals;
   private long doubts;
@@ -138,7 +142,7 @@ final class RegressionGuard {
         waiting.stream()
             .filter(knownClass -> knownClass.classState.lease.nanosToLapse(now) < URGENT_NANOS)
             .count();
-    while (running < Math.min(MAX_RUNNING, 1 + urgent / URGENT_PER_TRIAL)) {
+    while (running < Math.min(MAX_RUNNING, 1 + Math.min(1, runningHeavy) + urgent / URGENT_PER_TRIAL)) {
       KnownClass next =
           waiting.stream()
               .filter(
@@ -313,13 +317,16 @@ final class RegressionGuard {
                 plan,
                 doubted ? classState.panel.lately() : classState.panel.latest());
     tried.put(knownClass, plan);
+    int heavy = classState.panel.isHeavy() ? 1 : 0;
     running++;
+    runningHeavy += heavy;
     knownClass.classState.onTrial = true;
     laboratory
-        .run(knownClass, trial -> trial.duel(duel, bouts))
+        .duel(knownClass, duel, bouts)
         .thenAccept(
             outcome -> {
               running--;
+              runningHeavy -= heavy;
               knownClass.classState.onTrial = false;
               tried.forEach(
                   (member, its) -> {

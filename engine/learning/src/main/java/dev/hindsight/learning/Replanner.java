@@ -22,7 +22,13 @@ import org.jspecify.annotations.Nullable;
  * work of the plan that finishes.
  */
 final class Replanner {
+  /** A run that was cut off is taken to have been half done at best. */
+  static final double CUT_OFF_FACTOR = 2;
+
   private static final double BUDGET_GROWTH = 4;
+
+  /** However heavy a run is expected to be, it thinks again with most of its time still left. */
+  private static final double SHARE_OF_TIME = 0.2;
 
   /** Starting again must promise to be this many times as cheap as going on. */
   private static final double SWITCH_MARGIN = 1.5;
@@ -64,7 +70,7 @@ final class Replanner {
     budget =
         selection.pinned()
             ? Double.POSITIVE_INFINITY
-            : Math.max(leastBudget(), selection.forecast().budget());
+            : firstBudget();
   }
 
   /** The plan of the attempt that is under way. */
@@ -109,6 +115,14 @@ final class Replanner {
     return permitted;
   }
 
+  private double firstBudget() {
+    double expected = selection.forecast().budget();
+    double least = Math.max(Forecast.LEAST_BUDGET_MICROS, leastBudget());
+    return expected <= least
+        ? least
+        : Math.max(least, Math.min(expected, SHARE_OF_TIME * 1000 * (double) query.deadline().remainingMillis()));
+  }
+
   private double leastBudget() {
     if (ShapeClass.isOnCopy(knownClass.shapeClass())) {
       return LEAST_ON_COPY_MICROS;
@@ -133,8 +147,7 @@ final class Replanner {
     return price(best) * SWITCH_MARGIN < price(current) - run.work().micros() ? best : current;
   }
 
-  /** A plan that was cut off is taken to have been half done at best. */
   private double price(Choices choices) {
-    return Math.max(choices.costMicros(), 2 * abandoned.getOrDefault(choices.id(), 0.0));
+    return Math.max(choices.costMicros(), CUT_OFF_FACTOR * abandoned.getOrDefault(choices.id(), 0.0));
   }
 }

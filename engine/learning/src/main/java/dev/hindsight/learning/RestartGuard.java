@@ -40,7 +40,7 @@ final class RestartGuard {
         new QuerySample.Recent(QuerySample.bare(seen.query(), selection), "", seen.micros());
     var bout = new Trial.Bout(knownClass, selection, selection.plan(), recent, true);
     laboratory
-        .run(knownClass, trial -> trial.duel(PlanComparison.forRestarts(), List.of(bout)))
+        .duel(knownClass, PlanComparison.forRestarts(), List.of(bout))
         .thenAccept(
             outcome -> {
               running.remove(knownClass);

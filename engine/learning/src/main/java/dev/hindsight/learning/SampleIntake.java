@@ -46,7 +46,7 @@ final class SampleIntake {
     runs.keySet().forEach(knownClass -> noticeChangedData(knownClass, nowNanos));
     observations.forEach(seen -> take(seen, runs.getOrDefault(seen.knownClass(), 0L), nowNanos));
     observations.stream()
-        .filter(Observation::abandoned)
+        .filter(seen -> seen.end() == Observation.End.ABANDONED)
         .forEach(seen -> seen.knownClass().abandon(seen.query()));
     for (KnownClass knownClass : runs.keySet()) {
       ClassState classState = knownClass.classState;
@@ -86,22 +86,22 @@ final class SampleIntake {
     if (current) {
       classState.history.add(sample);
     }
-    if (sample.kind() == Sample.Kind.FAILURE) {
-      return;
-    }
+    if (seen.end() == Observation.End.FAILED || seen.end() == Observation.End.ABANDONED) { return; }
     Runs runs = sample.runs();
     finished += runs.count();
     covered += seen.covered();
     classState.queries += runs.count();
     classState.queriesOfThisPlan += runs.count();
     classState.lease.count(runs.logWork());
-    knownClass.shape.traffic.add(Time.epochMillis(), runs, selection.isLearned());
+    if (seen.end() == Observation.End.ANSWERED) {
+      knownClass.shape.traffic.add(Time.epochMillis(), runs, selection.isLearned());
+    }
     boolean showsPlansWork = current && !seen.detoured();
     String plan = showsPlansWork ? selection.plan().id() : "";
     if (knownClass.shape.isReplayable) {
       Query bare = QuerySample.bare(seen.query(), selection);
       classState.panel.offer(
-          new QuerySample.Recent(bare, plan, seen.micros()), runs.count(), recentRuns, nowNanos);
+          new QuerySample.Recent(bare, plan, seen.micros(), seen.nanos()), runs.count(), recentRuns, nowNanos);
     }
     if (seen.rescue() != null) {
       replanned++;

@@ -211,10 +211,35 @@ final class Selector {
     if (selection.pinned() || decisions.current(knownClass.shape.id, knownClass.key) != null) {
       return selection;
     }
+    Selection inherited = inherited(knownClass, selection);
+    if (inherited != null) {
+      return inherited;
+    }
     // The guard checks such a plan only if the shape is still remembered at its next query.
     return shared.get().isEmpty() || knownClass.shape.arrival != KnownShape.Arrival.NEW
         ? selection
         : predicted(knownClass, selection, "the history of other shapes predicts");
+  }
+
+  /**
+   * The plan that has won in another class of a heavy shape, if what that class has seen says that
+   * it wins here too. A shape can have more classes than runs. The guard tries it at once.
+   */
+  private @Nullable Selection inherited(KnownClass knownClass, Selection selection) {
+    KnownClass sibling = knownClass.exemplars().findAny().orElse(null);
+    if (sibling == null) {
+      return null;
+    }
+    Estimates seen = beliefs(sibling).likeliest();
+    Catalog catalog = selection.catalog();
+    Choices theirs = knownClass.cost(catalog, seen, sibling.selected().plan().choices());
+    double baseline = knownClass.cost(catalog, seen, selection.baseline().choices()).costMicros();
+    return baseline < Forecast.HEAVY_MICROS || theirs.costMicros() > PairedComparison.HEAVY_MARGIN * baseline
+        ? null
+        : selection.running(
+            prepare(knownClass, theirs),
+            Forecast.guess(theirs.costMicros()),
+            "it won its trials in class " + KnownClass.describe(sibling.key));
   }
 
   /** The selection, or a plan that the model is sure is much better. The guard tries it at once. */

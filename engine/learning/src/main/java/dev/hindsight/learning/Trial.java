@@ -27,7 +27,16 @@ import java.util.List;
  */
 final class Trial {
   static final double BUDGET_MICROS = 1_000_000;
-  static final long DEADLINE_MILLIS = 10_000;
+
+  private static final long DEADLINE_MILLIS = 10_000;
+
+  /** A trial of heavy queries may take as much work as so many runs of the heaviest. */
+  private static final double BUDGET_RUNS = 4;
+
+  private static final double MOST_BUDGET_MICROS = 60_000_000;
+
+  /** A heavy plan is adopted only if it saves more than this, so its baseline seldom gets as far. */
+  private static final double HEAVY_ROUT_FACTOR = 1.25;
 
   private static final double ROUT_FACTOR = 2;
   private static final double LEAST_CUT_OFF_MICROS = 200;
@@ -56,6 +65,13 @@ final class Trial {
         PreparedPlan learned,
         QuerySample.Recent recent) {
       this(knownClass, selection, learned, recent, knownClass.restarts.hasToken());
+    }
+
+    /** Whether a heavy run of the learned plan is on record, which can stand for its side. */
+    boolean isTimedByUser() {
+      return recent.micros() >= Forecast.HEAVY_MICROS
+          && recent.nanos() > 0
+          && recent.plan().equals(learned.id());
     }
 
     static List<Bout> all(
@@ -94,6 +110,17 @@ final class Trial {
     this.snapshot = snapshot;
   }
 
+  /** The work that a trial on some queries may take. */
+  static double budgetFor(List<QuerySample.Recent> queries) {
+    double heaviest = queries.stream().mapToDouble(QuerySample.Recent::micros).max().orElse(0);
+    return Math.clamp(BUDGET_RUNS * heaviest, BUDGET_MICROS, MOST_BUDGET_MICROS);
+  }
+
+  /** Trials yield to users, so their work may take several times as long. */
+  static Deadline deadlineFor(double budgetMicros) {
+    return Deadline.afterMillis(Math.max(DEADLINE_MILLIS, (long) (3 * budgetMicros / 1000)));
+  }
+
   /**
    * Runs the challenger until it has won or lost. Work does not depend on the moment, so the
    * incumbent runs only where a user's query has not already shown what it needs. A run whose work
@@ -104,7 +131,7 @@ final class Trial {
     PreparedPlan incumbent = selection.plan();
     PairedComparison comparison =
         new PairedComparison(
-            panel.stream().mapToDouble(QuerySample.Recent::micros).average().orElse(0));
+            panel.stream().mapToDouble(QuerySample.Recent::micros).average().orElse(0), panel.size());
     for (QuerySample.Recent recent : panel) {
       double needed = recent.micros();
       if (!recent.plan().equals(incumbent.id())) {
@@ -145,10 +172,16 @@ final class Trial {
       PreparedPlan baseline = bout.selection().baseline();
       double limit = Math.max(ROUT_FACTOR * recent.micros(), bout.selection().forecast().budget());
       // Who goes first alternates, because the second finds the caches warm.
-      Run early =
-          turn % 2 == 0
-              ? null
-              : run(bout.knownClass(), baseline, recent, rout(recent.micros()), lastNanos);
+      Run early = null;
+      if (turn == 0 && bout.isTimedByUser()) {
+        early = run(bout.knownClass(), baseline, recent, HEAVY_ROUT_FACTOR * recent.micros(), recent.nanos());
+        if (!early.stats().finished() && !early.stats().detoured() && early.nanos() >= recent.nanos()) {
+          duel.addRout(!early.stats().disturbed());
+          continue;
+        }
+      } else if (turn % 2 == 1) {
+        early = run(bout.knownClass(), baseline, recent, rout(recent.micros()), lastNanos);
+      }
       Run ours = serve(bout, limit);
       lastNanos = ours.nanos();
       double cutOff = ours.stats().finished() ? rout(ours.micros()) : limit;
@@ -229,7 +262,7 @@ final class Trial {
     spentMicros += run.micros();
     samples.add(RunTotals.whole(Sample.Kind.TRIAL, owner, plan, query, stats, run.nanos()));
     if (stats.finished() && !stats.detoured()) {
-      measured.add(new QuerySample.Recent(recent.query(), plan.id(), run.micros()));
+      measured.add(new QuerySample.Recent(recent.query(), plan.id(), run.micros(), run.nanos()));
     }
     return run;
   }

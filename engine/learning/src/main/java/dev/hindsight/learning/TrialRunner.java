@@ -1,5 +1,7 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.query.plan.PlanComparison;
+import java.util.List;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -51,16 +53,16 @@ final class TrialRunner {
   }
 
   /** Runs one trial. The future completes, never exceptionally, on the learning thread. */
-  <T> CompletableFuture<Outcome<T>> run(KnownClass knownClass, Function<Trial, T> experiment) {
-    return start(
-        knownClass,
-        Trial.BUDGET_MICROS,
-        Deadline.afterMillis(Trial.DEADLINE_MILLIS),
-        experiment,
-        trial -> absorb(knownClass, trial));
+  <T> CompletableFuture<Outcome<T>> run(KnownClass knownClass, List<QuerySample.Recent> queries, Function<Trial, T> experiment) {
+    double budget = Trial.budgetFor(queries);
+    return start(knownClass, budget, Trial.deadlineFor(budget), experiment, trial -> absorb(knownClass, trial));
   }
 
-  /** The same with no budget but a deadline, and nothing is learned from it. */
+  CompletableFuture<Outcome<PlanComparison>> duel(KnownClass knownClass, PlanComparison duel, List<Trial.Bout> bouts) {
+    return run(knownClass, bouts.stream().map(Trial.Bout::recent).toList(), trial -> trial.duel(duel, bouts));
+  }
+
+  /** Runs a trial that has no budget but a deadline. Nothing is learned from it. */
   <T> CompletableFuture<Outcome<T>> measure(
       KnownClass knownClass, Deadline deadline, Function<Trial, T> experiment) {
     return start(knownClass, Double.POSITIVE_INFINITY, deadline, experiment, Trial::spentMicros);

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class PairedComparisonTest {
   @Test
   void noPlanWinsWhereNoneHasAnyWork() {
-    PairedComparison comparison = new PairedComparison(0);
+    PairedComparison comparison = new PairedComparison(0, QuerySample.SIZE);
 
     comparison.add(0, 0);
 
@@ -19,7 +19,7 @@ class PairedComparisonTest {
 
   @Test
   void aMuchCheaperPlanWinsOnceItHasBeatenAMeanRunsWorth() {
-    PairedComparison comparison = new PairedComparison(1000);
+    PairedComparison comparison = new PairedComparison(1000, QuerySample.SIZE);
     comparison.add(100, 900);
     assertFalse(comparison.isWon());
 
@@ -30,7 +30,7 @@ class PairedComparisonTest {
 
   @Test
   void winningOnManyLightQueriesDoesNotMakeUpForAHeavyOne() {
-    PairedComparison comparison = new PairedComparison(3000);
+    PairedComparison comparison = new PairedComparison(3000, QuerySample.SIZE);
     comparison.add(50, 100);
     comparison.add(50, 100);
     comparison.add(11_000, 10_000);
@@ -41,7 +41,7 @@ class PairedComparisonTest {
 
   @Test
   void theCutOffCarriesOverWhatTheChallengerSaved() {
-    PairedComparison comparison = new PairedComparison(1000);
+    PairedComparison comparison = new PairedComparison(1000, QuerySample.SIZE);
     assertEquals(1500, comparison.cutOff(1000));
 
     comparison.add(400, 1000);
@@ -54,7 +54,7 @@ class PairedComparisonTest {
     Random random = new Random(1);
     int wins = 0;
     for (int round = 0; round < 2000; round++) {
-      PairedComparison comparison = new PairedComparison(1000);
+      PairedComparison comparison = new PairedComparison(1000, QuerySample.SIZE);
       while (comparison.pairs() < 12 && !comparison.isWon() && !comparison.isHopeless()) {
         double weight = 1000 * Math.exp(random.nextGaussian() - 0.5);
         comparison.add(

@@ -157,7 +157,7 @@ class ReplanningTest {
         Trial.Bout.all(
             knownClass, selection, lookUp, List.of(new QuerySample.Recent(query, "", 50_000)));
 
-    var outcome = laboratory.run(knownClass, it -> it.duel(PlanComparison.forRenewal(), bouts));
+    var outcome = laboratory.duel(knownClass, PlanComparison.forRenewal(), bouts);
     tasks.take().run();
 
     assertTrue(knownClass.classState.history.runsOf(scan.id()).count() > 0);

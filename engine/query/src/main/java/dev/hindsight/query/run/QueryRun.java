@@ -1,5 +1,6 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.core.HindsightException;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Shard;
@@ -140,6 +141,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
       return stats(true);
     } catch (Left left) {
       return stats(left.overtaken);
+    } catch (HindsightException failure) {
+      budget.failed().accept(stats(false));
+      throw failure;
     }
   }
 
