@@ -116,13 +116,13 @@ public sealed interface Algebra {
   /**
    * A remote endpoint's solutions.
    *
-   * @param query a whole SELECT query for the endpoint, with its constants in place
+   * @param template the query with a blank for each constant that is no part of a shape
+   * @param query a string: a whole SELECT query for the endpoint, with its constants in place
    * @param variables the slot of each variable that it selects, by name
    * @param sensitive variables for which joining a value is not the same as substituting it
    */
   record Service(
-      Operand endpoint,
-      String query,
+      Operand endpoint, String template, Operand query,
       Map<String, Integer> variables,
       boolean silent,
       List<Integer> sensitive)

@@ -126,8 +126,8 @@ final class Execution {
     }
     Sample sample = cutOff(count(stopped, sink));
     boolean tooSlow =
-        !query.deadline().isCancelled() && !detoured && spent.micros() >= Forecast.HEAVY_MICROS;
-    if (tooSlow) {
+        !query.deadline().isCancelled() && spent.micros() >= Forecast.HEAVY_MICROS;
+    if (tooSlow && !detoured) {
       knownClass.noteWork(query, selection, Replanner.CUT_OFF_FACTOR * spent.micros());
     }
     report(sample, null, tooSlow ? Observation.End.TOO_SLOW : Observation.End.ABANDONED);

@@ -45,7 +45,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Timeout(120)
 class ReplanningTest {
-  private static final int MEMBERS = 3_000;
+  private static final int MEMBERS = 6_000;
   private static final String MEMBERS_OF = ":%s :has ?m . ?m :a ?x";
 
   private static TestFederation stores;

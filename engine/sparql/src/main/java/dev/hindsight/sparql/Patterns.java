@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import java.util.Set;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -241,9 +242,11 @@ final class Patterns {
     boolean joinable =
         isJoinable(new Patterns(own).translate(service.getElement()))
             && !ServiceBody.ofWhole(service.getElement()).limitsASearch();
+    WrittenService written = (WrittenService) service;
     return new Algebra.Service(
         names.operand(service.getServiceNode()),
-        ((WrittenService) service).query(names.bindings()),
+        written.template(names.bindings(), Set.copyOf(own.parameters())),
+        names.ownParameter(Term.string(written.query(names.bindings()))),
         variables,
         service.getSilent(),
         joinable ? List.of() : names.slots(own.named()));

@@ -1,5 +1,10 @@
 package dev.hindsight.sparql;
 
+import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.OFFSET;
+import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.LIMIT;
+import java.util.regex.Pattern;
+import java.util.Comparator;
+import java.util.Set;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.ANON;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.DATATYPE;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.IRI;
@@ -28,15 +33,21 @@ import org.jspecify.annotations.Nullable;
  * printer writes some patterns as others.
  */
 final class WrittenService extends ElementService {
+  private static final Pattern UNQUOTED = Pattern.compile("[-+]?\\.?[0-9].*|(?i)true|false");
+
   /** The token SERVICE, which the whole body follows, and how many came before it. */
   record Keyword(Token token, int number) {}
 
   /** A variable's token in the body. */
   private record Mention(Var variable, int start, int end) {}
 
+  /** The place in the body of an IRI, a string, or a number or truth value, which has no term. */
+  private record Constant(@Nullable Term term, int start, int end) {}
+
   private final String prologue;
   private final String body;
   private final List<Mention> mentions = new ArrayList<>();
+ private final List<Constant> written = new ArrayList<>();
 
   /**
    * Writes the query.
@@ -58,6 +69,7 @@ final class WrittenService extends ElementService {
     int depth = 0;
     do {
       boolean joined = token.kind == DATATYPE;
+ boolean isWindow = token.kind == LIMIT || token.kind == OFFSET;
       token = token.next;
       depth += token.kind == LBRACE ? 1 : token.kind == RBRACE ? -1 : 0;
       needsBase |= token.kind == IRI || token.kind == URI;
@@ -68,12 +80,16 @@ final class WrittenService extends ElementService {
         Var variable = Var.alloc(token.image.substring(1));
         mentions.add(new Mention(variable, text.length(), text.length() + token.image.length()));
       }
+      int start = text.length();
       text.append(
           switch (token.kind) {
             case NIL -> "()";
             case ANON -> "[]";
             default -> constant == null ? token.image : constant;
           });
+      if (constant != null || (!isWindow && UNQUOTED.matcher(token.image).matches())) {
+        written.add(new Constant(constant, start, text.length()));
+      }
     } while (depth > 0);
     prologue = "#%06d\n".formatted(keyword.number) + (needsBase ? "BASE <" + base + "> " : "");
     body = text.toString();
@@ -83,7 +99,30 @@ final class WrittenService extends ElementService {
     return prologue.length() + body.length();
   }
 
-  /** Its first line is a comment by which queries sort as they were written. */
+  /**
+   * The query with a blank for each literal, and for each of some IRIs. Its first line is a comment
+   * by which templates sort as they were written.
+   */
+  String template(Bindings bindings, Set<Term> parameters) {
+    List<Constant> places = new ArrayList<>(written);
+    for (Mention mention : mentions) {
+      Term term = bindings.termOfShape(mention.variable);
+      if (term != null) {
+        places.add(new Constant(term, mention.start, mention.end));
+      }
+    }
+    places.sort(Comparator.comparingInt(Constant::start));
+    StringBuilder text = new StringBuilder(prologue);
+    int copied = 0;
+    for (Constant place : places) {
+      boolean stays =
+          place.term != null && place.term.kind() == TermKind.IRI && !parameters.contains(place.term);
+      text.append(body, copied, place.start).append(stays ? place.term : "_");
+      copied = place.end;
+    }
+    return text.append(body, copied, body.length()).toString();
+  }
+
   String query(Bindings bindings) {
     StringBuilder text = new StringBuilder(prologue);
     int copied = 0;

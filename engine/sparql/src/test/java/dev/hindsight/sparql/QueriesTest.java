@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -198,6 +199,21 @@ class QueriesTest {
     assertEquals(
         ErrorCode.QUERY_SYNTAX,
         assertThrows(HindsightException.class, () -> Queries.parseUpdate(triples + "}")).code());
+  }
+
+  @Test
+  void constantsInsideAServiceAreNoPartOfTheShape() {
+    String form = "SELECT ?o { SERVICE <http://e/> { %s <urn:%s> ?o FILTER(?o > %s) } }";
+    ParsedQuery first = Queries.parse(form.formatted("<urn:a>", "p", "1"), null);
+
+    for (ParsedQuery other :
+        List.of(
+            Queries.parse(form.formatted("<urn:b>", "p", "'x'"), null),
+            Queries.parse(form.formatted("<urn:c>", "p", "-2.5"), null))) {
+      assertEquals(first.shape(), other.shape());
+      assertNotEquals(List.of(first.parameters()), List.of(other.parameters()));
+    }
+    assertNotEquals(first.shape(), Queries.parse(form.formatted("<urn:a>", "q", "1"), null).shape());
   }
 
   @Test

@@ -63,7 +63,7 @@ final class ShapeText {
       case Algebra.Table it -> "table " + slots(it.slots()) + " " + render(it.rows());
       case Algebra.Graph it -> node("graph " + render(it.name()), it.input());
       case Algebra.Service it ->
-          ("service " + render(it.endpoint()) + "\n" + it.query().indent(2)).strip();
+          ("service " + render(it.endpoint()) + "\n" + it.template().indent(2)).strip();
       case Algebra.Group it ->
           node(
               "group ("

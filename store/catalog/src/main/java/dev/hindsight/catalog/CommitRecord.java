@@ -76,7 +76,7 @@ public record CommitRecord(
    * @param predicate or one of its {@link Digests}
    * @param subjects the namespaces that it inserts; empty if it only deletes
    * @param tripleChange an estimate, apart from {@code loaded}
-   * @param loaded the counts of what a bulk load adds
+   * @param loaded the counts of what it adds, if it is a bulk load or adds much to the predicate
    * @param keys every quad that it inserts or deletes, or null if it may touch any
    */
   public record Effect(

@@ -62,6 +62,14 @@ public final class CommitRecordBuilder {
     return this;
   }
 
+  /** Gives the counts of all the quads of a predicate that were noted as inserted. */
+  public CommitRecordBuilder measured(int store, Term predicate, Counts counts) {
+    Draft draft = draft(store, predicate);
+    draft.tripleChange -= counts.triples();
+    draft.loaded = draft.loaded == null ? counts : draft.loaded.plus(counts);
+    return this;
+  }
+
   /** Widens a store's summary, for a write that is still to come. */
   public CommitRecordBuilder declare(
       int store, Term predicate, Namespaces subjects, Namespaces objects) {

@@ -7,6 +7,14 @@ import dev.hindsight.core.Encoder;
 public record Counts(long triples, Degrees subjects, Degrees objects) {
   public static final Counts NONE = new Counts(0, Degrees.NONE, Degrees.NONE);
 
+  /** Without it, the first few triples of each new predicate would each start an epoch. */
+  public static final long LEAST_DRIFT_TRIPLES = 64;
+
+  /** Whether so many more triples are enough to start a statistics epoch. */
+  public boolean isMovedBy(long drift) {
+    return drift > Math.max(LEAST_DRIFT_TRIPLES, triples / 4);
+  }
+
   public Counts plus(Counts other) {
     return new Counts(
         triples + other.triples, subjects.plus(other.subjects), objects.plus(other.objects));

@@ -16,8 +16,7 @@ import org.pcollections.PStack;
 final class Statistics {
   static final Statistics EMPTY = empty(0);
 
-  /** Without it, the first few triples of each new predicate would each start an epoch. */
-  private static final long LEAST_DRIFT_TRIPLES = 64;
+  
 
   private record Key(int store, Term predicate) {}
 
@@ -90,8 +89,7 @@ final class Statistics {
       Counts sum = old.atEpoch.scaledTo(now).plus(loaded);
       return with(epoch + 1, key, sum, sum.triples());
     }
-    long base = old.atEpoch.triples();
-    if (Math.abs(now - base) > Math.max(LEAST_DRIFT_TRIPLES, base / 4)) {
+    if (old.atEpoch.isMovedBy(Math.abs(now - old.atEpoch.triples()))) {
       return with(epoch + 1, key, old.atEpoch.scaledTo(now), now);
     }
     if (now == before) {

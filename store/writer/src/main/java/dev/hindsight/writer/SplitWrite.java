@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
@@ -168,10 +169,26 @@ final class SplitWrite {
       record.insert(shard, quad);
       draft(shard).inserts.add(quad);
     }
+    if (write.inserts().size() > Counts.LEAST_DRIFT_TRIPLES) {
+      noteDegrees();
+    }
     if (write.deletes().size() + write.inserts().size() >= Write.LEAST_BULK_QUADS
         || (clearedStores | write.emptiedStores()) != 0) {
       markLargeChanges(Map.of());
     }
+  }
+
+  private void noteDegrees() {
+    drafts.keySet().stream()
+        .collect(Collectors.groupingBy(shard -> layout.shard(shard).store(), Collectors.mapping(drafts::get, Collectors.toList())))
+        .forEach(
+            (store, own) ->
+                InsertedDegrees.note(
+                    record,
+                    catalog,
+                    store,
+                    own.stream().flatMap(draft -> draft.inserts.stream()).toList(),
+                    own.stream().flatMap(draft -> draft.deletes.stream()).toList()));
   }
 
   /** A graph loses its home only when its store is emptied. Otherwise one with none is new. */

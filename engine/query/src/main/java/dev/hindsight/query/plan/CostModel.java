@@ -161,8 +161,10 @@ final class CostModel {
       case Pattern pattern ->
           cardinalities.signature(item, pattern, estimate, estimate.possible(), true);
       case Operation.Test(var condition) -> Cardinalities.signature(condition, estimate);
-      default -> {
-        long hash =
+      case Operation.Service(var service) ->
+          Cardinalities.mix(
+              service.template().hashCode(), item.variables().possible().and(estimate.possible()).size());
+      default -> { long hash =
             (long) item.operation().getClass().getSimpleName().hashCode()
                 + (item.operation() instanceof Operation.Exists exists
                     ? Objects.hashCode(exists.keep())
@@ -265,7 +267,7 @@ final class CostModel {
                   optimizer.apply(probe, estimate.after(item.variables(), 1)),
                   optimizer.apply(scan, estimate)));
       case Operation.Service _ ->
-          new Effect(joined(item, estimate, UNKNOWN_ROWS), 0, false, List.of());
+          new Effect(joined(item, estimate, UNKNOWN_ROWS), 0, true, List.of());
     };
   }
 

@@ -127,7 +127,7 @@ final class Normalizer {
   /** Empty if it has no SERVICE. */
   private static String lastRemoteQuery(Algebra algebra) {
     return algebra instanceof Algebra.Service service
-        ? service.query()
+        ? service.template()
         : algebra.operands().stream()
             .map(Normalizer::lastRemoteQuery)
             .max(Comparator.naturalOrder())

@@ -68,6 +68,7 @@ final class RemoteService {
   private boolean hasGrown;
 
   private @Nullable Boolean rounds;
+ private @Nullable ServiceBody structure;
 
   RemoteService(
       QueryRun run,
@@ -100,6 +101,11 @@ final class RemoteService {
     return ASSIGNED.matcher(body).results().map(each -> each.group(1)).collect(toSet());
   }
 
+  private ServiceBody structure() {
+    structure = structure == null ? parsed.get() : structure;
+    return structure;
+  }
+
   private String withoutStrings() {
     return STRING.matcher(body).replaceAll("");
   }
@@ -120,7 +126,7 @@ final class RemoteService {
         asked.variables().isEmpty()
             ? body
             : asked.narrow(
-                body, parsed.get(), computed(), asked.hasFractions() && rounds(deadline));
+                body, structure(), computed(), asked.hasFractions() && rounds(deadline));
     // Data that grows gives at least what was counted before, and an endpoint's own limit does not.
     long counted = countsFirst && !isRandom() ? count(pattern, limit, deadline) : Long.MAX_VALUE;
     // Growth can be told from a default limit only if the query has lifted that.

@@ -47,8 +47,10 @@ final class ServiceOperator implements Operator {
   private final List<String> names;
   private final int[] slots;
 
-  /** Parsed when the first keys are sent. */
-  private volatile @Nullable ServiceBody body;
+  private record Parsed(String query, ServiceBody body) {}
+
+  /** The last query for which keys were sent. */
+  private volatile @Nullable Parsed parsed;
 
   ServiceOperator(Algebra.Service service, Leaves.ServiceUse use) {
     this.service = service;
@@ -94,21 +96,18 @@ final class ServiceOperator implements Operator {
   }
 
   private RemoteService remote(QueryRun run, String address) {
-    return new RemoteService(run, address, service.query(), names, () -> body(run));
+    String query = requireNonNull(run.term(service.query())).text();
+    return new RemoteService(run, address, query, names, () -> body(run, query));
   }
 
-  private ServiceBody body(QueryRun run) {
-    ServiceBody known = body;
-    if (known == null) {
+  private ServiceBody body(QueryRun run, String query) { Parsed known = parsed; if (known == null || !known.query.equals(query)) {
       try (MemoryAccount.Holding held = run.account().open()) {
         AtomicLong bytes = new AtomicLong();
         known =
             ParseMeter.during(
-                more -> held.resize(bytes.addAndGet(more)), () -> ServiceBody.of(service.query()));
+                more -> held.resize(bytes.addAndGet(more)), () -> new Parsed(query, ServiceBody.of(query)));
       }
-      body = known;
-    }
-    return known;
+      parsed = known; } return known.body;
   }
 
   private boolean stream(QueryRun run, RemoteService remote, Batch unit, Sink sink) {

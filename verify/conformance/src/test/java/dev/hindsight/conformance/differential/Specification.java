@@ -221,7 +221,7 @@ final class Specification implements Scope {
     if (id(service.endpoint(), in) != terms.intern(ModelEndpoint.ADDRESS)) {
       return List.<int[]>of(in.substituted);
     }
-    ParsedQuery remote = Queries.parse(service.query(), null);
+    ParsedQuery remote = Queries.parse(terms.term(id(service.query(), in)).text(), null);
     List<int[]> rows = new ArrayList<>();
     for (List<Term> solution : answer(world, remote, choices).orElseThrow(TooLarge::new)) {
       int[] row = in.substituted.clone();

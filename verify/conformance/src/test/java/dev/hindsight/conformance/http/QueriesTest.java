@@ -309,4 +309,19 @@ class QueriesTest extends OnSmallCluster {
       }
     }
   }
+
+
+  @Test
+  void aSmallLoadTellsThePlannerHowManySubjectsAnObjectHas() {
+    load(
+        "a",
+        IntStream.range(0, 600)
+            .mapToObj(town -> "<urn:town:%d> <urn:within> <urn:land:%d> .\n".formatted(town, town % 15))
+            .collect(Collectors.joining()));
+    String text = Client.encode("SELECT * { ?town <urn:within> <urn:land:3> }");
+
+    String plan = client.get("/explain?planner=baseline&query=" + text).ok().body();
+
+    assertTrue(plan.replace(" ", "").contains("\"estimatedRows\":40"), plan);
+  }
 }

@@ -752,4 +752,15 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         List.of("urn:a", "urn:b"),
         rows("SELECT ?o { VALUES ?s { :a :unknown } SERVICE <E> { ?s :p* ?o } }"));
   }
+
+
+  @Test
+  void eachQueryOfOneShapeSendsItsOwnConstants() {
+    hold(each(6, ":s# :p :o# ; :q :a ."));
+    for (int i = 0; i < 6; i++) {
+      assertEquals(
+          List.of("urn:o" + i),
+          rows("SELECT ?o { VALUES ?k { :a } SERVICE <E> { :s%d :p ?o ; :q ?k } }".formatted(i)));
+    }
+  }
 }
