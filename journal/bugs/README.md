@@ -591,6 +591,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [One blank node of an endpoint became several](service-blank-nodes-split.md)
 - [A burst of SERVICE queries on an idle gateway is partly refused](service-burst-refused.md)
 - [An endpoint that chose other rows each time was taken to have cut its answer](service-choice-taken-for-limit.md)
+- [Each constant inside a SERVICE made a new shape](service-constants-make-new-shapes.md)
 - [An endpoint that grew past its limit passed for whole](service-counted-before-a-load-passes-a-cut.md)
 - [An endpoint's default limit passed for growth](service-default-limit-beside-a-load-passes.md)
 - [An endpoint's default limit passed for its whole answer](service-default-limit-passes-for-whole.md)
@@ -637,6 +638,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Six slow downloads made others' large queries time out](slow-readers-starve-large-queries.md)
 - [45 slow downloads of a 15 MB SELECT killed the gateway](slow-select-readers-kill-gateway.md)
 - [Two slowly sent updates got others' long answers refused](slow-uploads-refuse-long-answers.md)
+- [A small load left the planner without degrees](small-load-leaves-no-degrees.md)
 - [Five tiny loads with `keep-labels` ended a store's kept states](small-loads-of-labels-end-kept-states.md)
 - [A ledger member with 512 MB can run out of heap](small-member-runs-out-of-heap.md)
 - [A small restore of all stores kept no state for a rollback](small-restore-keeps-no-state.md)

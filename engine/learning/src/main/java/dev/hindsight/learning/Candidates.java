@@ -1,5 +1,7 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.core.Release;
+import java.util.stream.IntStream;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
@@ -21,6 +23,9 @@ final class Candidates {
 
   /** Even with true fan-outs, the cost of a plan can be misjudged by this factor. */
   private static final double MODEL_ERROR = 2;
+
+  /** A heavy trial is dear, so a plan must promise nearly the gain that it needs to be adopted. */
+  private static final double HEAVY_PROMISE = 0.8;
 
   private Candidates() {}
 
@@ -52,14 +57,17 @@ final class Candidates {
     Predicate<Choices> isNew =
         plan -> plan.id() != incumbent.id() && !classState.verdicts.containsKey(plan.id());
     Estimates likeliest = model.likeliest();
-    double bar = knownClass.cost(catalog, likeliest, incumbent).costMicros();
+    Choices costed = knownClass.cost(catalog, likeliest, incumbent);
+    double bar = costed.costMicros();
+    boolean isHeavy = classState.panel.isHeavy();
+    double margin = isHeavy ? HEAVY_PROMISE : PairedComparison.MARGIN;
 
     Optional<Choices> inherited = exemplars(knownClass).filter(isNew).findFirst();
     if (inherited.isPresent()) {
       return knownClass.cost(catalog, likeliest, inherited.get());
     }
     Choices best = knownClass.choose(catalog, classState.misses % 2 == 0 ? model.cautious() : likeliest);
-    if (isNew.test(best) && best.costMicros() < PairedComparison.MARGIN * bar) {
+    if (isNew.test(best) && best.costMicros() < margin * bar) {
       return knownClass.cost(catalog, likeliest, best);
     }
     Optional<Choices> proven =
@@ -74,8 +82,7 @@ final class Candidates {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     if (classState.misses % 2 == 0) {
       Optional<Choices> near =
-          neighbours(incumbent, random)
-              .filter(isNew)
+          (isHeavy ? aroundDearestStep(costed, catalog) : neighbours(incumbent, random)) .filter(isNew)
               .limit(NEIGHBOURS)
               .flatMap(plan -> ifLegal(knownClass, catalog, likeliest, plan))
               .filter(
@@ -92,7 +99,7 @@ final class Candidates {
       Choices plan = knownClass.choose(catalog, world);
       if (isNew.test(plan)
           && plan.costMicros()
-              < PairedComparison.MARGIN * knownClass.cost(catalog, world, incumbent).costMicros()) {
+              < margin * knownClass.cost(catalog, world, incumbent).costMicros()) {
         return knownClass.cost(catalog, likeliest, plan);
       }
     }
@@ -117,7 +124,7 @@ final class Candidates {
                   block,
                   at,
                   at,
-                  new Choices.Move(move.position(), Choices.Method.BIND, move.step(), 0, 0, 0)));
+                  move.by(Choices.Method.BIND)));
         }
         reordered.add(edited(plan, block, at, random.nextInt(moves.size()), move));
       }
@@ -126,13 +133,40 @@ final class Candidates {
     return Stream.concat(rebound.stream(), reordered.stream());
   }
 
+  /**
+   * The plans that join the step with the most rows by another method, or that merge the rows of its
+   * block if this one does not, or the reverse. An edit anywhere else could not save much.
+   */
+  private static Stream<Choices> aroundDearestStep(Choices plan, Catalog catalog) {
+    Choices.Move dearest =
+        plan.blocks().stream()
+            .flatMap(List::stream)
+            .max(Comparator.comparingDouble(move -> move.rows() * (1 + move.fanOut())))
+            .orElse(null);
+    if (dearest == null) {
+      return Stream.empty();
+    }
+    int block =
+        IntStream.range(0, plan.blocks().size())
+            .filter(at -> plan.blocks().get(at).contains(dearest))
+            .findFirst()
+            .orElseThrow();
+    int at = plan.blocks().get(block).indexOf(dearest);
+    Stream<Choices> methods =
+        Stream.of(Choices.Method.values())
+            .map(method -> edited(plan, block, at, at, dearest.by(method)));
+    return block < Long.SIZE && catalog.level() >= Release.THIRD_LEVEL
+        ? Stream.concat(methods, Stream.of(plan.withUnmerged(plan.unmerged() ^ 1L << block)))
+        : methods;
+  }
+
   private static Choices edited(Choices plan, int block, int from, int to, Choices.Move move) {
     List<Choices.Move> moves = new ArrayList<>(plan.blocks().get(block));
     moves.remove(from);
     moves.add(to, move);
     List<List<Choices.Move>> blocks = new ArrayList<>(plan.blocks());
     blocks.set(block, moves);
-    return new Choices(blocks, 0);
+    return new Choices(blocks, 0).withUnmerged(plan.unmerged());
   }
 
   private static Stream<Choices> ifLegal(

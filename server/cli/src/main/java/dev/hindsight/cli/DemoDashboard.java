@@ -14,7 +14,7 @@ import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The demo's last part: a dashboard that is refreshed between writes, and gets faster. */
+/** A part of the demo: a dashboard that is refreshed between writes, and gets faster. */
 final class DemoDashboard {
   private static final int REFRESHES = 128;
 

@@ -11,13 +11,32 @@ import java.util.List;
  * @param blocks for each block of the shape, its items in the order that they run
  * @param costMicros the predicted {@link Work#micros}
  * @param blindRows how many rows a pattern may give in a shard before other orders are weighed
+ * @param unmerged a bit for each of the first blocks whose equal rows are not to be merged. Nodes
+ *     below level 3 know of none.
  */
-public record Choices(List<List<Move>> blocks, double costMicros, int blindRows) {
+public record Choices(List<List<Move>> blocks, double costMicros, int blindRows, long unmerged) {
   /** Weighing costs about as much as reading this many rows. */
   private static final int BLIND_ROWS = 48;
 
   public Choices(List<List<Move>> blocks, double costMicros) {
     this(blocks, costMicros, BLIND_ROWS);
+  }
+
+  public Choices(List<List<Move>> blocks, double costMicros, int blindRows) {
+    this(blocks, costMicros, blindRows, 0);
+  }
+
+  /** Whether a block merges equal rows, where its reader allows that. */
+  public boolean merges(int block) {
+    return merges(unmerged, block);
+  }
+
+  static boolean merges(long unmerged, int block) {
+    return block >= Long.SIZE || (unmerged >>> block & 1) == 0;
+  }
+
+  public Choices withUnmerged(long mask) {
+    return new Choices(blocks, costMicros, blindRows, mask);
   }
 
   /** Which bound ends of a pattern go to the stores. The others are joined at the gateway. */
@@ -38,31 +57,43 @@ public record Choices(List<List<Move>> blocks, double costMicros, int blindRows)
    */
   public record Move(
       int position, Method method, Step step, double rows, double catalogFanOut, double fanOut) {
-    /** The same by the method that a pattern may use in any place. */
+    /** This move by the method that a pattern may use in any place. */
     Move withAllKeys() {
-      return new Move(position, Method.BIND, step, rows, catalogFanOut, fanOut);
+      return by(Method.BIND);
+    }
+
+    public Move by(Method other) {
+      return new Move(position, other, step, rows, catalogFanOut, fanOut);
     }
   }
 
-  /** Equal for plans of one shape with the same orders and methods, whatever they predict. */
+  /** Equal for plans of one shape with the same orders, methods and merges, whatever they predict. */
   public long id() {
     Encoder out = new Encoder();
     blocks.forEach(
         moves ->
             out.list(
                 moves, (_, move) -> out.number(move.position()).number(move.method().ordinal())));
-    return Term.hash(out.array(), 0, out.size());
+    writeUnmerged(out);
+ return Term.hash(out.array(), 0, out.size());
   }
 
   public void write(Encoder out) {
     out.list(blocks, (_, moves) -> out.list(moves, Choices::writeMove)).real(costMicros);
+    writeUnmerged(out);
+  }
+
+  /** It comes last and only if there is any, so other plans keep the ids and bytes of 0.5.0. */
+  private void writeUnmerged(Encoder out) {
+    if (unmerged != 0) {
+      out.fixed(unmerged);
+    }
   }
 
   public static Choices read(Decoder in) {
-    return new Choices(in.list(_ -> in.list(Choices::readMove)), in.real());
-  }
+    return new Choices(in.list(_ -> in.list(Choices::readMove)), in.real(), BLIND_ROWS, in.hasMore() ? in.fixed() : 0); }
 
-  private static void writeMove(Encoder out, Move move) {
+ private static void writeMove(Encoder out, Move move) {
     Step step = move.step();
     out.number(move.position()).number(move.method().ordinal());
     out.number(step.item()).number(step.before()).fixed(step.entry()).fixed(step.signature());

@@ -113,7 +113,7 @@ public final class FreeBlock {
                 step.isOfLists() ? fromCatalog : seen.getOrDefault(step.item(), fromCatalog),
             block,
             Arrays.stream(order.members()).map(member -> moves.get(member).position()).toArray());
-    return new Choices(other.blocks(), other.costMicros(), choices.blindRows());
+    return new Choices(other.blocks(), other.costMicros(), choices.blindRows(), choices.unmerged());
   }
 
   /** Where its patterns lie. */

@@ -56,6 +56,7 @@ public final class Optimizer {
   private final Map<Situation, PartialPlan> planned = new HashMap<>();
   private final CostModel model;
   private final Policy policy;
+ private final long unmerged;
 
   /** A greedy order that promises less work is not worth a wider search. */
   private double goodEnoughMicros;
@@ -68,8 +69,13 @@ public final class Optimizer {
       Catalog catalog,
       long stores,
       long shapeClass,
-      Estimates estimates,
-      Policy policy) {
+      Estimates estimates, Policy policy) {
+    this(outline, catalog, stores, shapeClass, estimates, policy, 0);
+  }
+
+  private Optimizer(
+      QueryBlocks outline, Catalog catalog, long stores, long shapeClass, Estimates estimates, Policy policy, long unmerged) {
+    this.unmerged = unmerged;
     Sources sources =
         new Sources(
             outline,
@@ -123,15 +129,10 @@ public final class Optimizer {
         .best(outline);
   }
 
-  /** The same orders and methods, with new predictions. It throws if they are not legal here. */
+  /** The given orders, methods and merges, with new predictions. It throws if they are not legal here. */
   public static Choices cost(
       QueryBlocks outline, Catalog catalog, long shapeClass, Estimates estimates, Choices fixed) {
-    return search(
-        outline,
-        catalog,
-        shapeClass,
-        estimates,
-        (plan, legal) -> {
+    Policy asGiven = (plan, legal) -> {
           requireFit(fixed.blocks().size() == outline.blocks());
           List<Choices.Move> moves = fixed.blocks().get(plan.block().id());
           requireFit(moves.size() == plan.block().items().size());
@@ -139,7 +140,8 @@ public final class Optimizer {
           Option option = new Option(move.position(), move.method());
           requireFit(legal.contains(option));
           return List.of(option);
-        });
+        };
+    return new Optimizer(outline, catalog, -1L, shapeClass, estimates, asGiven, fixed.unmerged()).best(outline);
   }
 
   private static void requireFit(boolean fits) {
@@ -182,7 +184,8 @@ public final class Optimizer {
             0,
             (_, _) -> Math.exp(random.nextGaussian()),
             (_, legal) -> List.of(legal.get(random.nextInt(legal.size()))));
-    return new Choices(any.blocks(), any.costMicros(), random.nextInt(4));
+    long bits = any.id();
+    return new Choices(any.blocks(), any.costMicros(), random.nextInt(4), bits % 8 == 0 ? bits / 8 : 0);
   }
 
   private static Choices search(
@@ -195,7 +198,7 @@ public final class Optimizer {
     List<List<Choices.Move>> blocks =
         new ArrayList<>(Collections.nCopies(outline.blocks(), List.of()));
     best.collect(blocks);
-    return new Choices(List.copyOf(blocks), best.micros());
+    return new Choices(List.copyOf(blocks), best.micros()).withUnmerged(unmerged);
   }
 
   /** The ways in which an item can run, given what is bound. */
