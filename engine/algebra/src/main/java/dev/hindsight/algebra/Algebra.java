@@ -122,7 +122,9 @@ public sealed interface Algebra {
    * @param sensitive variables for which joining a value is not the same as substituting it
    */
   record Service(
-      Operand endpoint, String template, Operand query,
+      Operand endpoint,
+      String template,
+      Operand query,
       Map<String, Integer> variables,
       boolean silent,
       List<Integer> sensitive)

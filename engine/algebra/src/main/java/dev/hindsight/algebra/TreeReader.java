@@ -72,7 +72,9 @@ final class TreeReader {
         }
         yield new Algebra.Service(
             operand(first),
-            text(it.child(1)), operand(it.child(4)), Collections.unmodifiableMap(variables),
+            text(it.child(1)),
+            operand(it.child(4)),
+            Collections.unmodifiableMap(variables),
             flag(it.child(3)),
             it.children().stream().skip(5).map(this::slot).toList());
       }

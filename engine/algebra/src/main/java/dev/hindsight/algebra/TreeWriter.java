@@ -102,7 +102,12 @@ final class TreeWriter {
             entry -> Tree.of(Tag.LIST, text(entry.getKey()), slot(entry.getValue())));
     List<Tree> parts =
         new ArrayList<>(
-            List.of(value(it.endpoint()), text(it.template()), variables, flag(it.silent()), value(it.query())));
+            List.of(
+                value(it.endpoint()),
+                text(it.template()),
+                variables,
+                flag(it.silent()),
+                value(it.query())));
     it.sensitive().forEach(slot -> parts.add(slot(slot)));
     return Tree.of(Tag.SERVICE, parts);
   }

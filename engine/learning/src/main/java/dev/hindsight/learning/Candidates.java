@@ -1,8 +1,7 @@
 package dev.hindsight.learning;
 
-import dev.hindsight.core.Release;
-import java.util.stream.IntStream;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Release;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,8 @@ final class Candidates {
     if (inherited.isPresent()) {
       return knownClass.cost(catalog, likeliest, inherited.get());
     }
-    Choices best = knownClass.choose(catalog, classState.misses % 2 == 0 ? model.cautious() : likeliest);
+    Choices best =
+        knownClass.choose(catalog, classState.misses % 2 == 0 ? model.cautious() : likeliest);
     if (isNew.test(best) && best.costMicros() < margin * bar) {
       return knownClass.cost(catalog, likeliest, best);
     }
@@ -82,7 +83,8 @@ final class Candidates {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     if (classState.misses % 2 == 0) {
       Optional<Choices> near =
-          (isHeavy ? aroundDearestStep(costed, catalog) : neighbours(incumbent, random)) .filter(isNew)
+          (isHeavy ? aroundDearestStep(costed, catalog) : neighbours(incumbent, random))
+              .filter(isNew)
               .limit(NEIGHBOURS)
               .flatMap(plan -> ifLegal(knownClass, catalog, likeliest, plan))
               .filter(
@@ -98,8 +100,7 @@ final class Candidates {
       Estimates world = model.draw(random.nextLong(), 1 + 0.5 * draw);
       Choices plan = knownClass.choose(catalog, world);
       if (isNew.test(plan)
-          && plan.costMicros()
-              < margin * knownClass.cost(catalog, world, incumbent).costMicros()) {
+          && plan.costMicros() < margin * knownClass.cost(catalog, world, incumbent).costMicros()) {
         return knownClass.cost(catalog, likeliest, plan);
       }
     }
@@ -118,13 +119,7 @@ final class Candidates {
       for (int at = 0; at < moves.size(); at++) {
         Choices.Move move = moves.get(at);
         if (move.method() != Choices.Method.BIND) {
-          rebound.add(
-              edited(
-                  plan,
-                  block,
-                  at,
-                  at,
-                  move.by(Choices.Method.BIND)));
+          rebound.add(edited(plan, block, at, at, move.by(Choices.Method.BIND)));
         }
         reordered.add(edited(plan, block, at, random.nextInt(moves.size()), move));
       }
@@ -134,8 +129,8 @@ final class Candidates {
   }
 
   /**
-   * The plans that join the step with the most rows by another method, or that merge the rows of its
-   * block if this one does not, or the reverse. An edit anywhere else could not save much.
+   * The plans that join the step with the most rows by another method, or that merge the rows of
+   * its block if this one does not, or the reverse. An edit anywhere else could not save much.
    */
   private static Stream<Choices> aroundDearestStep(Choices plan, Catalog catalog) {
     Choices.Move dearest =

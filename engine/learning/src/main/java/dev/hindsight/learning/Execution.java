@@ -78,7 +78,10 @@ final class Execution {
       sink.plan(query.shown(plan().id()), source);
       Budget budget =
           new Budget(
-              replanner.budget(), Double.POSITIVE_INFINITY, replanner::overrun, run -> stopped = run);
+              replanner.budget(),
+              Double.POSITIVE_INFINITY,
+              replanner::overrun,
+              run -> stopped = run);
       return engine.run(query, plan(), budget, sink);
     } catch (HindsightException failure) {
       failed(failure.code(), sink);
@@ -114,7 +117,9 @@ final class Execution {
     }
   }
 
-  /** A run that was stopped from outside still shows which steps gave more rows than was thought. */
+  /**
+   * A run that was stopped from outside still shows which steps gave more rows than was thought.
+   */
   private void failed(ErrorCode code, ResultSink sink) {
     boolean gaveUp = code == ErrorCode.CANCELLED || code == ErrorCode.DEADLINE;
     if (!gaveUp || stopped == null) {
@@ -125,8 +130,7 @@ final class Execution {
       return;
     }
     Sample sample = cutOff(count(stopped, sink));
-    boolean tooSlow =
-        !query.deadline().isCancelled() && spent.micros() >= Forecast.HEAVY_MICROS;
+    boolean tooSlow = !query.deadline().isCancelled() && spent.micros() >= Forecast.HEAVY_MICROS;
     if (tooSlow && !detoured) {
       knownClass.noteWork(query, selection, Replanner.CUT_OFF_FACTOR * spent.micros());
     }

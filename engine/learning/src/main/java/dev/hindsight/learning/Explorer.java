@@ -1,7 +1,7 @@
 package dev.hindsight.learning;
 
 import static java.util.Objects.requireNonNull;
-import java.util.HashMap;
+
 import dev.hindsight.core.Time;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.PlanComparison;
@@ -9,11 +9,10 @@ import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.wire.Fiber;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ final class Explorer {
   private static final int LEAST_QUERIES_TO_ENTER = 7;
 
   private static final int MAX_RUNNING = 16;
-  
+
   private static final int MAX_WAITING = 4_096;
   private static final int LEAST_QUERIES = 2;
 
@@ -143,9 +142,16 @@ final class Explorer {
     return Math.scalb(value, -Math.min(times, MAX_DOUBLINGS));
   }
 
+  /** A heavy shape's queries may each fall into a class of their own. */
+  private static boolean recurs(KnownClass knownClass) {
+    return knownClass.classState.queries >= LEAST_QUERIES
+        || (knownClass.shape.traffic.queries() > LEAST_QUERIES
+            && knownClass.classState.panel.isHeavy());
+  }
+
   private static boolean isDue(KnownClass knownClass) {
     ClassState classState = knownClass.classState;
-    return classState.queries >= LEAST_QUERIES
+    return recurs(knownClass)
         && !classState.panel.isEmpty()
         && (!ShapeClass.isOnCopy(knownClass.shapeClass())
             || classState.microsSinceSearch >= LEAST_ON_COPY_MICROS)
@@ -164,7 +170,11 @@ final class Explorer {
     }
     boolean isHeavy = knownClass.classState.panel.isHeavy();
     knownClass.classState.lostShare =
-        isHeavy ? Math.max(halved(LEAST_LOST_SHARE, knownClass.shape.heavyMisses / 2), Candidates.expectedSaving(knownClass, model(knownClass))) : 1;
+        isHeavy
+            ? Math.max(
+                halved(LEAST_LOST_SHARE, knownClass.shape.heavyMisses / 2),
+                Candidates.expectedSaving(knownClass, model(knownClass)))
+            : 1;
     waiting.put(knownClass, isHeavy ? heavy : light);
     return true;
   }
@@ -185,14 +195,19 @@ final class Explorer {
     }
     PreparedPlan challenger = selector.prepare(knownClass, candidate);
     List<QuerySample.Recent> panel = knownClass.classState.panel.shuffled();
-    
+
     double stake =
-        Math.min( Trial.budgetFor(panel), panel.stream().mapToDouble(QuerySample.Recent::micros).sum() / 2);
+        Math.min(
+            Trial.budgetFor(panel),
+            panel.stream().mapToDouble(QuerySample.Recent::micros).sum() / 2);
     purse.begin(stake);
     knownClass.classState.onTrial = true;
     turns.tell(knownClass);
     laboratory
-        .run( knownClass, panel, trial -> {
+        .run(
+            knownClass,
+            panel,
+            trial -> {
               Fiber.becomeLong(); // Nothing is timed, so users may go first.
               return trial.challenge(challenger, selection, panel);
             })
@@ -201,7 +216,10 @@ final class Explorer {
             outcome -> {
               purse.end(stake);
               knownClass.classState.onTrial = false;
-              judge( knownClass, purse, selection,
+              judge(
+                  knownClass,
+                  purse,
+                  selection,
                   challenger,
                   outcome.result(),
                   planningMicros + outcome.spentMicros());
@@ -256,7 +274,9 @@ final class Explorer {
     return (tried.isLearned() ? knownClass.classState.gain : 1) / Math.max(1e-6, ratio);
   }
 
-  private void judge( KnownClass knownClass, SearchBudget purse,
+  private void judge(
+      KnownClass knownClass,
+      SearchBudget purse,
       Selection tried,
       PreparedPlan challenger,
       @Nullable Result result,
@@ -302,20 +322,19 @@ final class Explorer {
     if (result.slow()) {
       knownClass.classState.reject(
           challenger.choices().id(), "needed " + evidence + ", but was slower than the baseline");
-    } else if (comparison.ratio() > comparison.margin()
-        || comparison.pairs() == QuerySample.SIZE) {
+    } else if (comparison.ratio() > comparison.margin() || comparison.pairs() == QuerySample.SIZE) {
       knownClass.classState.reject(
           challenger.choices().id(), "not clearly better: needed at least " + evidence);
     }
     purse.narrow();
- missed(knownClass, purse, micros, purse == heavy || micros < Trial.BUDGET_MICROS);
+    missed(knownClass, purse, micros, purse == heavy || micros < Trial.BUDGET_MICROS);
   }
 
   /** Unless {@code mayGoOn}, the next search waits for more of the class's queries. */
   private void missed(KnownClass knownClass, SearchBudget purse, double micros, boolean mayGoOn) {
     ClassState classState = knownClass.classState;
     purse.deposit(-micros);
- knownClass.shape.heavyMisses += purse == heavy && micros >= Forecast.HEAVY_MICROS / 2 ? 1 : 0;
+    knownClass.shape.heavyMisses += purse == heavy && micros >= Forecast.HEAVY_MICROS / 2 ? 1 : 0;
     classState.lastSearchMicros = micros;
     if (classState.misses % MISSES_TO_RETRY == MISSES_TO_RETRY - 1) {
       classState.verdicts.clear();

@@ -1,6 +1,5 @@
 package dev.hindsight.learning;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -18,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,7 +126,9 @@ final class KnownClass {
   Stream<KnownClass> exemplars() {
     return shape.knownClasses.values().stream()
         .filter(sibling -> sibling != this && sibling.isExemplar)
-        .filter(sibling -> ShapeClass.isOnCopy(sibling.shapeClass()) == ShapeClass.isOnCopy(shapeClass()))
+        .filter(
+            sibling ->
+                ShapeClass.isOnCopy(sibling.shapeClass()) == ShapeClass.isOnCopy(shapeClass()))
         .filter(sibling -> sibling.selected().isLearned() && !sibling.selected().pinned());
   }
 

@@ -180,7 +180,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
     }
     return skipsHistory(query)
         ? selection.baseline().choices().costMicros()
-        : knownClass.predictedMicros(query, selection); }
+        : knownClass.predictedMicros(query, selection);
+  }
 
   /** Which plan the query gets and why. With {@code analyze} it runs, for its actual rows. */
   public Map<String, Object> explain(Query query, boolean analyze) {

@@ -118,7 +118,9 @@ final class PairedComparison {
   }
 
   private boolean isWonOnFewPairs() {
-    return isHeavy() && pairs.size() >= Math.clamp(queries, 2, LEAST_PAIRS) && medianRatio() < MARGIN;
+    return isHeavy()
+        && pairs.size() >= Math.clamp(queries, 2, LEAST_PAIRS)
+        && medianRatio() < MARGIN;
   }
 
   /** Whether it is no better, over queries that include a fair share of the heavy ones. */

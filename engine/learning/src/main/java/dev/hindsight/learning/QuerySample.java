@@ -26,7 +26,8 @@ final class QuerySample {
   private static final Deadline PAST = Deadline.afterMillis(0);
 
   /**
-   * A query that ran lately, and the work that a plan needed for it. If it timed out, it needed more.
+   * A query that ran lately, and the work that a plan needed for it. If it timed out, it needed
+   * more.
    *
    * @param nanos how long its answer took, or 0 if that is not known
    */

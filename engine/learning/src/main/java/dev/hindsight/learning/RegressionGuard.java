@@ -142,7 +142,8 @@ final class RegressionGuard {
         waiting.stream()
             .filter(knownClass -> knownClass.classState.lease.nanosToLapse(now) < URGENT_NANOS)
             .count();
-    while (running < Math.min(MAX_RUNNING, 1 + Math.min(1, runningHeavy) + urgent / URGENT_PER_TRIAL)) {
+    while (running
+        < Math.min(MAX_RUNNING, 1 + Math.min(1, runningHeavy) + urgent / URGENT_PER_TRIAL)) {
       KnownClass next =
           waiting.stream()
               .filter(

@@ -67,10 +67,7 @@ final class Replanner {
     this.query = query;
     this.permission = permission;
     plan = selection.plan();
-    budget =
-        selection.pinned()
-            ? Double.POSITIVE_INFINITY
-            : firstBudget();
+    budget = selection.pinned() ? Double.POSITIVE_INFINITY : firstBudget();
   }
 
   /** The plan of the attempt that is under way. */
@@ -120,7 +117,9 @@ final class Replanner {
     double least = Math.max(Forecast.LEAST_BUDGET_MICROS, leastBudget());
     return expected <= least
         ? least
-        : Math.max(least, Math.min(expected, SHARE_OF_TIME * 1000 * (double) query.deadline().remainingMillis()));
+        : Math.max(
+            least,
+            Math.min(expected, SHARE_OF_TIME * 1000 * (double) query.deadline().remainingMillis()));
   }
 
   private double leastBudget() {
@@ -148,6 +147,7 @@ final class Replanner {
   }
 
   private double price(Choices choices) {
-    return Math.max(choices.costMicros(), CUT_OFF_FACTOR * abandoned.getOrDefault(choices.id(), 0.0));
+    return Math.max(
+        choices.costMicros(), CUT_OFF_FACTOR * abandoned.getOrDefault(choices.id(), 0.0));
   }
 }

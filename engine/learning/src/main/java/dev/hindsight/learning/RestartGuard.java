@@ -1,18 +1,23 @@
 package dev.hindsight.learning;
 
-import dev.hindsight.query.plan.PlanComparison;
+import dev.hindsight.query.Query;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that planning a run again pays. It replays a query that was planned again, restarts and
- * all, against the baseline run to its end, and settles the class's {@link RestartCredit}.
+ * Checks that planning a run again pays. It replays a query that was planned again on the baseline,
+ * against the work and the time that its user's query took in all, and settles the class's {@link
+ * RestartCredit}.
  */
 final class RestartGuard {
   private static final int MAX_RUNNING = 2;
   private static final long RECHECK_NANOS = 14_000_000_000L;
+
+  /** A restart that saves this factor of work has paid, even if its user was slow to read. */
+  private static final double CLEAR_SAVING = 2;
 
   private final TrialRunner laboratory;
   private final Set<KnownClass> running = new HashSet<>();
@@ -36,15 +41,17 @@ final class RestartGuard {
     }
     knownClass.classState.restartsCheckedNanos = nowNanos;
     Selection selection = seen.selection();
-    var recent =
-        new QuerySample.Recent(QuerySample.bare(seen.query(), selection), "", seen.micros());
-    var bout = new Trial.Bout(knownClass, selection, selection.plan(), recent, true);
+    Query bare = QuerySample.bare(seen.query(), selection);
+    var recent = new QuerySample.Recent(bare, "", seen.micros(), seen.nanos());
     laboratory
-        .duel(knownClass, PlanComparison.forRestarts(), List.of(bout))
+        .run(
+            knownClass,
+            List.of(recent),
+            trial -> trial.chase(knownClass, selection.baseline(), recent))
         .thenAccept(
             outcome -> {
               running.remove(knownClass);
-              settle(knownClass, outcome);
+              settle(knownClass, recent, outcome.result());
             });
   }
 
@@ -52,15 +59,16 @@ final class RestartGuard {
     metrics.put("hindsight_replans_lost_total", losses);
   }
 
-  private void settle(KnownClass knownClass, TrialRunner.Outcome<PlanComparison> outcome) {
-    PlanComparison duel = outcome.result();
-    switch (duel == null ? PlanComparison.Verdict.UNDECIDED : duel.verdict()) {
-      case HOLDS -> knownClass.restarts.won();
-      case FAILS -> {
-        losses++;
-        knownClass.restarts.lost();
-      }
-      case UNDECIDED -> {}
+  private void settle(
+      KnownClass knownClass, QuerySample.Recent restarted, Trial.@Nullable Run baseline) {
+    if (baseline == null) {
+      return;
+    }
+    if (baseline.isBeatenBy(restarted) || baseline.micros() > CLEAR_SAVING * restarted.micros()) {
+      knownClass.restarts.won();
+    } else if (baseline.stats().finished()) {
+      losses++;
+      knownClass.restarts.lost();
     }
   }
 }

@@ -103,7 +103,15 @@ final class RunTotals {
     List<FanOut> steps = CardinalityModel.observed(plan, rowsIn, rowsOut, count);
     Sample sample = sample(Sample.Kind.FOLDED, knownClass, plan, version, runs, steps);
     return new Observation(
-        knownClass, selection, sample, query, queryMicros, detoured, covered, null, Observation.End.ANSWERED);
+        knownClass,
+        selection,
+        sample,
+        query,
+        queryMicros,
+        detoured,
+        covered,
+        null,
+        Observation.End.ANSWERED);
   }
 
   private static Sample sample(

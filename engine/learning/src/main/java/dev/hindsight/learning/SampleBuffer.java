@@ -33,13 +33,22 @@ final class SampleBuffer {
     }
     double micros = run.work().micros();
     boolean outlier = selection.forecast().isOutlier(micros);
-    if ((outlier || knownClass.rare || micros >= Forecast.HEAVY_MICROS) && whole.size() < MAX_WHOLE / 2) {
+    if ((outlier || knownClass.rare || micros >= Forecast.HEAVY_MICROS)
+        && whole.size() < MAX_WHOLE / 2) {
       Sample.Kind kind = outlier ? Sample.Kind.OUTLIER : Sample.Kind.RARE;
       Sample sample = RunTotals.whole(kind, knownClass, selection.plan(), query, run, nanos);
       int covered = selection.forecast().covers(micros) ? 1 : 0;
       whole(
           new Observation(
-              knownClass, selection, sample, query, micros, run.detoured(), covered, null, Observation.End.ANSWERED));
+              knownClass,
+              selection,
+              sample,
+              query,
+              micros,
+              run.detoured(),
+              covered,
+              null,
+              Observation.End.ANSWERED));
       return;
     }
     produced++;

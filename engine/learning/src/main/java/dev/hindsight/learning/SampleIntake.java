@@ -86,7 +86,9 @@ final class SampleIntake {
     if (current) {
       classState.history.add(sample);
     }
-    if (seen.end() == Observation.End.FAILED || seen.end() == Observation.End.ABANDONED) { return; }
+    if (seen.end() == Observation.End.FAILED || seen.end() == Observation.End.ABANDONED) {
+      return;
+    }
     Runs runs = sample.runs();
     finished += runs.count();
     covered += seen.covered();
@@ -101,7 +103,10 @@ final class SampleIntake {
     if (knownClass.shape.isReplayable) {
       Query bare = QuerySample.bare(seen.query(), selection);
       classState.panel.offer(
-          new QuerySample.Recent(bare, plan, seen.micros(), seen.nanos()), runs.count(), recentRuns, nowNanos);
+          new QuerySample.Recent(bare, plan, seen.micros(), seen.nanos()),
+          runs.count(),
+          recentRuns,
+          nowNanos);
     }
     if (seen.rescue() != null) {
       replanned++;

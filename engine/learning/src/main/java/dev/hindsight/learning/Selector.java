@@ -234,7 +234,8 @@ final class Selector {
     Catalog catalog = selection.catalog();
     Choices theirs = knownClass.cost(catalog, seen, sibling.selected().plan().choices());
     double baseline = knownClass.cost(catalog, seen, selection.baseline().choices()).costMicros();
-    return baseline < Forecast.HEAVY_MICROS || theirs.costMicros() > PairedComparison.HEAVY_MARGIN * baseline
+    return baseline < Forecast.HEAVY_MICROS
+            || theirs.costMicros() > PairedComparison.HEAVY_MARGIN * baseline
         ? null
         : selection.running(
             prepare(knownClass, theirs),

@@ -35,7 +35,9 @@ final class Trial {
 
   private static final double MOST_BUDGET_MICROS = 60_000_000;
 
-  /** A heavy plan is adopted only if it saves more than this, so its baseline seldom gets as far. */
+  /**
+   * A heavy plan is adopted only if it saves more than this, so its baseline seldom gets as far.
+   */
   private static final double HEAVY_ROUT_FACTOR = 1.25;
 
   private static final double ROUT_FACTOR = 2;
@@ -45,28 +47,16 @@ final class Trial {
     double micros() {
       return stats.work().micros();
     }
+
+    /** Whether it was cut off, with more work and time than a user's query had needed. */
+    boolean isBeatenBy(QuerySample.Recent served) {
+      return !stats.finished() && micros() > served.micros() && nanos >= served.nanos();
+    }
   }
 
-  /**
-   * One query of a duel, and the class whose plans it sets against each other.
-   *
-   * @param mayRestart whether the learned side may start again on a third plan
-   */
+  /** One query of a duel, and the class whose plans it sets against each other. */
   record Bout(
-      KnownClass knownClass,
-      Selection selection,
-      PreparedPlan learned,
-      QuerySample.Recent recent,
-      boolean mayRestart) {
-    /** With the right to restart that a user's query would have now. */
-    Bout(
-        KnownClass knownClass,
-        Selection selection,
-        PreparedPlan learned,
-        QuerySample.Recent recent) {
-      this(knownClass, selection, learned, recent, knownClass.restarts.hasToken());
-    }
-
+      KnownClass knownClass, Selection selection, PreparedPlan learned, QuerySample.Recent recent) {
     /** Whether a heavy run of the learned plan is on record, which can stand for its side. */
     boolean isTimedByUser() {
       return recent.micros() >= Forecast.HEAVY_MICROS
@@ -131,7 +121,8 @@ final class Trial {
     PreparedPlan incumbent = selection.plan();
     PairedComparison comparison =
         new PairedComparison(
-            panel.stream().mapToDouble(QuerySample.Recent::micros).average().orElse(0), panel.size());
+            panel.stream().mapToDouble(QuerySample.Recent::micros).average().orElse(0),
+            panel.size());
     for (QuerySample.Recent recent : panel) {
       double needed = recent.micros();
       if (!recent.plan().equals(incumbent.id())) {
@@ -174,8 +165,8 @@ final class Trial {
       // Who goes first alternates, because the second finds the caches warm.
       Run early = null;
       if (turn == 0 && bout.isTimedByUser()) {
-        early = run(bout.knownClass(), baseline, recent, HEAVY_ROUT_FACTOR * recent.micros(), recent.nanos());
-        if (!early.stats().finished() && !early.stats().detoured() && early.nanos() >= recent.nanos()) {
+        early = chase(bout.knownClass(), baseline, recent);
+        if (early.isBeatenBy(recent) && !early.stats().detoured()) {
           duel.addRout(!early.stats().disturbed());
           continue;
         }
@@ -204,6 +195,11 @@ final class Trial {
     return run(knownClass, plan, recent, cutOffMicros, 0);
   }
 
+  /** Runs a plan until it has clearly needed more than a user's query did on another. */
+  Run chase(KnownClass owner, PreparedPlan plan, QuerySample.Recent served) {
+    return run(owner, plan, served, HEAVY_ROUT_FACTOR * served.micros(), served.nanos());
+  }
+
   /** Runs a query as a user's would run, with its restarts, for so much work in all. */
   private Run serve(Bout bout, double cutOffMicros) {
     long start = Time.nanos();
@@ -214,7 +210,7 @@ final class Trial {
             bout.knownClass(),
             selection.running(bout.learned(), selection.forecast(), ""),
             bout.recent().query().replay(snapshot, deadline),
-            bout::mayRestart);
+            bout.knownClass().restarts::hasToken);
     Work spent = Work.NONE;
     while (true) {
       double most = Math.min(cutOffMicros - spent.micros(), budgetMicros - spentMicros);

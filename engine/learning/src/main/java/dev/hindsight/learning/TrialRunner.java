@@ -1,16 +1,16 @@
 package dev.hindsight.learning;
 
-import dev.hindsight.query.plan.PlanComparison;
-import java.util.List;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.learning.history.Sample;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.wire.Fiber;
 import io.netty.util.concurrent.EventExecutorGroup;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -53,13 +53,23 @@ final class TrialRunner {
   }
 
   /** Runs one trial. The future completes, never exceptionally, on the learning thread. */
-  <T> CompletableFuture<Outcome<T>> run(KnownClass knownClass, List<QuerySample.Recent> queries, Function<Trial, T> experiment) {
+  <T> CompletableFuture<Outcome<T>> run(
+      KnownClass knownClass, List<QuerySample.Recent> queries, Function<Trial, T> experiment) {
     double budget = Trial.budgetFor(queries);
-    return start(knownClass, budget, Trial.deadlineFor(budget), experiment, trial -> absorb(knownClass, trial));
+    return start(
+        knownClass,
+        budget,
+        Trial.deadlineFor(budget),
+        experiment,
+        trial -> absorb(knownClass, trial));
   }
 
-  CompletableFuture<Outcome<PlanComparison>> duel(KnownClass knownClass, PlanComparison duel, List<Trial.Bout> bouts) {
-    return run(knownClass, bouts.stream().map(Trial.Bout::recent).toList(), trial -> trial.duel(duel, bouts));
+  CompletableFuture<Outcome<PlanComparison>> duel(
+      KnownClass knownClass, PlanComparison duel, List<Trial.Bout> bouts) {
+    return run(
+        knownClass,
+        bouts.stream().map(Trial.Bout::recent).toList(),
+        trial -> trial.duel(duel, bouts));
   }
 
   /** Runs a trial that has no budget but a deadline. Nothing is learned from it. */

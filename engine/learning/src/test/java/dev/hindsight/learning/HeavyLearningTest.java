@@ -1,14 +1,13 @@
 package dev.hindsight.learning;
 
-import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.query.plan.Choices;
-import dev.hindsight.query.plan.PlanComparison;
 import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Terms;
+import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.operators.Deadline;
@@ -16,11 +15,12 @@ import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
-import dev.hindsight.core.Terms;
-import dev.hindsight.core.Time;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
@@ -49,7 +49,8 @@ class HeavyLearningTest {
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   private final Decisions decisions = new Decisions();
-  private final Selector selector = new Selector(decisions, () -> SharedFanOuts.NONE, Runnable::run);
+  private final Selector selector =
+      new Selector(decisions, () -> SharedFanOuts.NONE, Runnable::run);
   private final SampleBuffer recorder = new SampleBuffer();
   private final QueryEngine engine = new QueryEngine(stores, Endpoints.NONE);
   private final LogClient log = new LogClient(List.of("p0"), stores, tasks::add, _ -> {});
@@ -103,7 +104,8 @@ class HeavyLearningTest {
     stopAtTheLastRow(query(19), Deadline::expire);
     stopAtTheLastRow(query(18), Deadline::expire);
 
-    learn(); assertEquals(lookUp.id(), knownClass.selected().plan().id());
+    learn();
+    assertEquals(lookUp.id(), knownClass.selected().plan().id());
   }
 
   @Test
@@ -130,9 +132,9 @@ class HeavyLearningTest {
 
   @Test
   void aPlanThatNeedsSecondsKeepsItsLeaseForOneRunOfTheBaseline() throws InterruptedException {
-    Query product =
-        onCopy("* { ?a :a ?b . ?c :a ?d }");
-    KnownClass endless = new KnownShape(product.shape(), KnownShape.Arrival.NEW).knownClassOf(product);
+    Query product = onCopy("* { ?a :a ?b . ?c :a ?d }");
+    KnownClass endless =
+        new KnownShape(product.shape(), KnownShape.Arrival.NEW).knownClassOf(product);
     PreparedPlan plan = endless.prepare(endless.choose(stores.catalog(), Estimates.CATALOG));
     var recent = new QuerySample.Recent(product, plan.id(), 1.1 * Trial.BUDGET_MICROS, 1);
     Selection selection = Selection.ofBaseline(stores.catalog(), plan, "", 0);
@@ -154,7 +156,9 @@ class HeavyLearningTest {
 
   /** No stall can add to a run's work there. */
   private static Query onCopy(String text) {
-    return stores.query(Queries.parse("PREFIX : <urn:x:> SELECT " + text, null)).on(stores.copy(Coverage.ALL));
+    return stores
+        .query(Queries.parse("PREFIX : <urn:x:> SELECT " + text, null))
+        .on(stores.copy(Coverage.ALL));
   }
 
   /** The query is stopped when it has done all its work, so no clock decides how far it gets. */

@@ -1,6 +1,5 @@
 package dev.hindsight.sparql;
 
-import java.util.Set;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.apache.jena.graph.Node;

@@ -1,16 +1,13 @@
 package dev.hindsight.sparql;
 
-import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.OFFSET;
-import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.LIMIT;
-import java.util.regex.Pattern;
-import java.util.Comparator;
-import java.util.Set;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.ANON;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.DATATYPE;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.IRI;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.LANGTAG;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.LBRACE;
+import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.LIMIT;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.NIL;
+import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.OFFSET;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.RBRACE;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.URI;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.VAR1;
@@ -21,8 +18,11 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
 import org.apache.jena.sparql.syntax.ElementService;
@@ -47,7 +47,7 @@ final class WrittenService extends ElementService {
   private final String prologue;
   private final String body;
   private final List<Mention> mentions = new ArrayList<>();
- private final List<Constant> written = new ArrayList<>();
+  private final List<Constant> written = new ArrayList<>();
 
   /**
    * Writes the query.
@@ -69,7 +69,7 @@ final class WrittenService extends ElementService {
     int depth = 0;
     do {
       boolean joined = token.kind == DATATYPE;
- boolean isWindow = token.kind == LIMIT || token.kind == OFFSET;
+      boolean isWindow = token.kind == LIMIT || token.kind == OFFSET;
       token = token.next;
       depth += token.kind == LBRACE ? 1 : token.kind == RBRACE ? -1 : 0;
       needsBase |= token.kind == IRI || token.kind == URI;
@@ -116,7 +116,9 @@ final class WrittenService extends ElementService {
     int copied = 0;
     for (Constant place : places) {
       boolean stays =
-          place.term != null && place.term.kind() == TermKind.IRI && !parameters.contains(place.term);
+          place.term != null
+              && place.term.kind() == TermKind.IRI
+              && !parameters.contains(place.term);
       text.append(body, copied, place.start).append(stays ? place.term : "_");
       copied = place.end;
     }

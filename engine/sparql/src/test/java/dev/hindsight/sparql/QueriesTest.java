@@ -1,8 +1,8 @@
 package dev.hindsight.sparql;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -213,7 +213,8 @@ class QueriesTest {
       assertEquals(first.shape(), other.shape());
       assertNotEquals(List.of(first.parameters()), List.of(other.parameters()));
     }
-    assertNotEquals(first.shape(), Queries.parse(form.formatted("<urn:a>", "q", "1"), null).shape());
+    assertNotEquals(
+        first.shape(), Queries.parse(form.formatted("<urn:a>", "q", "1"), null).shape());
   }
 
   @Test

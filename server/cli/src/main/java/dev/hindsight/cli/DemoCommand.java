@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 final class DemoCommand implements Callable<Integer> {
   private static final int PROCESSES = 3;
   private static final int BAR_WIDTH = 24;
- private static final int MOST_REPORTS = 200_000;
+  private static final int MOST_REPORTS = 200_000;
 
   @Option(names = "--duration", paramLabel = "60s", description = "How long to stream queries.")
   Duration duration = Duration.ofSeconds(60);
@@ -75,7 +75,7 @@ final class DemoCommand implements Callable<Integer> {
     load(showcase, gateway);
     stream(showcase, gateway);
     DemoDashboard.show(gateway);
- DemoHeavyShape.show(gateway, showcase.stores(), (int) Math.min(MOST_REPORTS, edges / 3));
+    DemoHeavyShape.show(gateway, showcase.stores(), (int) Math.min(MOST_REPORTS, edges / 3));
     finished = true;
     if (keep) {
       System.out.printf(

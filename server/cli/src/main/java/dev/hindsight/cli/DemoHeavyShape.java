@@ -39,7 +39,11 @@ final class DemoHeavyShape {
   static void show(URI gateway, List<String> stores, int reports) throws IOException {
     try (GatewayClient client = new GatewayClient(gateway.toString(), null, null)) {
       load(client, stores.get(0), reports, at -> "<urn:demo:note> \"dose %d mg\"".formatted(at));
-      load(client, stores.get(1), reports, at -> "<urn:demo:age> " + (at % 997 == 0 ? 105 : at % 90));
+      load(
+          client,
+          stores.get(1),
+          reports,
+          at -> "<urn:demo:age> " + (at % 997 == 0 ? 105 : at % 90));
       System.out.printf(
           """
 
@@ -58,7 +62,8 @@ final class DemoHeavyShape {
         if (!usual.rows.equals(baseline.rows)) {
           throw new HindsightException(ErrorCode.INTERNAL, "the heavy shape's answer was wrong");
         }
-        System.out.printf("%7d   %12.1f   %9.1f   %s%n", run, baseline.millis, usual.millis, usual.source);
+        System.out.printf(
+            "%7d   %12.1f   %9.1f   %s%n", run, baseline.millis, usual.millis, usual.source);
         learned += usual.source.equals("learned") ? 1 : 0;
       }
       JsonNode plan = client.json(client.request("/explain", "query", query, "copies", "off"));

@@ -16,8 +16,6 @@ import org.pcollections.PStack;
 final class Statistics {
   static final Statistics EMPTY = empty(0);
 
-  
-
   private record Key(int store, Term predicate) {}
 
   /** {@code slot} is where its running count is, so that most commits change no map. */

@@ -15,8 +15,8 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * Tells the catalog how the quads of an ordinary write spread over their terms, as a bulk load does.
- * It does so only for a predicate that grows enough to have plans costed again in any case.
+ * Tells the catalog how the quads of an ordinary write spread over their terms, as a bulk load
+ * does. It does so only for a predicate that grows enough to have plans costed again in any case.
  */
 final class InsertedDegrees {
   /** A term with fewer triples is never in a class of its own, so it is not worth listing. */
@@ -26,7 +26,11 @@ final class InsertedDegrees {
 
   /** For the quads that a write inserts into one store, and deletes from it. */
   static void note(
-      CommitRecordBuilder record, Catalog catalog, int store, List<Quad> inserts, List<Quad> deletes) {
+      CommitRecordBuilder record,
+      Catalog catalog,
+      int store,
+      List<Quad> inserts,
+      List<Quad> deletes) {
     Map<Term, Long> deleted = deletes.stream().collect(groupingBy(Quad::predicate, counting()));
     // A write must not be refused for the room that estimates take.
     boolean hasRoom = catalog.contentBytes() < Catalog.MAX_CONTENT_BYTES / 2;

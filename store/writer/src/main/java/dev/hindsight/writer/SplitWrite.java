@@ -1,9 +1,9 @@
 package dev.hindsight.writer;
 
-import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.CommitRecordBuilder;
+import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
@@ -180,7 +180,10 @@ final class SplitWrite {
 
   private void noteDegrees() {
     drafts.keySet().stream()
-        .collect(Collectors.groupingBy(shard -> layout.shard(shard).store(), Collectors.mapping(drafts::get, Collectors.toList())))
+        .collect(
+            Collectors.groupingBy(
+                shard -> layout.shard(shard).store(),
+                Collectors.mapping(drafts::get, Collectors.toList())))
         .forEach(
             (store, own) ->
                 InsertedDegrees.note(

@@ -67,7 +67,9 @@ public record Choices(List<List<Move>> blocks, double costMicros, int blindRows,
     }
   }
 
-  /** Equal for plans of one shape with the same orders, methods and merges, whatever they predict. */
+  /**
+   * Equal for plans of one shape with the same orders, methods and merges, whatever they predict.
+   */
   public long id() {
     Encoder out = new Encoder();
     blocks.forEach(
@@ -75,7 +77,7 @@ public record Choices(List<List<Move>> blocks, double costMicros, int blindRows,
             out.list(
                 moves, (_, move) -> out.number(move.position()).number(move.method().ordinal())));
     writeUnmerged(out);
- return Term.hash(out.array(), 0, out.size());
+    return Term.hash(out.array(), 0, out.size());
   }
 
   public void write(Encoder out) {
@@ -91,9 +93,14 @@ public record Choices(List<List<Move>> blocks, double costMicros, int blindRows,
   }
 
   public static Choices read(Decoder in) {
-    return new Choices(in.list(_ -> in.list(Choices::readMove)), in.real(), BLIND_ROWS, in.hasMore() ? in.fixed() : 0); }
+    return new Choices(
+        in.list(_ -> in.list(Choices::readMove)),
+        in.real(),
+        BLIND_ROWS,
+        in.hasMore() ? in.fixed() : 0);
+  }
 
- private static void writeMove(Encoder out, Move move) {
+  private static void writeMove(Encoder out, Move move) {
     Step step = move.step();
     out.number(move.position()).number(move.method().ordinal());
     out.number(step.item()).number(step.before()).fixed(step.entry()).fixed(step.signature());

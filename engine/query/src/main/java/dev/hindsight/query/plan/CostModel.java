@@ -163,8 +163,10 @@ final class CostModel {
       case Operation.Test(var condition) -> Cardinalities.signature(condition, estimate);
       case Operation.Service(var service) ->
           Cardinalities.mix(
-              service.template().hashCode(), item.variables().possible().and(estimate.possible()).size());
-      default -> { long hash =
+              service.template().hashCode(),
+              item.variables().possible().and(estimate.possible()).size());
+      default -> {
+        long hash =
             (long) item.operation().getClass().getSimpleName().hashCode()
                 + (item.operation() instanceof Operation.Exists exists
                     ? Objects.hashCode(exists.keep())

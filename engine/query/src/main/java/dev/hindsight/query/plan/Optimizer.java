@@ -56,7 +56,7 @@ public final class Optimizer {
   private final Map<Situation, PartialPlan> planned = new HashMap<>();
   private final CostModel model;
   private final Policy policy;
- private final long unmerged;
+  private final long unmerged;
 
   /** A greedy order that promises less work is not worth a wider search. */
   private double goodEnoughMicros;
@@ -69,12 +69,19 @@ public final class Optimizer {
       Catalog catalog,
       long stores,
       long shapeClass,
-      Estimates estimates, Policy policy) {
+      Estimates estimates,
+      Policy policy) {
     this(outline, catalog, stores, shapeClass, estimates, policy, 0);
   }
 
   private Optimizer(
-      QueryBlocks outline, Catalog catalog, long stores, long shapeClass, Estimates estimates, Policy policy, long unmerged) {
+      QueryBlocks outline,
+      Catalog catalog,
+      long stores,
+      long shapeClass,
+      Estimates estimates,
+      Policy policy,
+      long unmerged) {
     this.unmerged = unmerged;
     Sources sources =
         new Sources(
@@ -129,10 +136,14 @@ public final class Optimizer {
         .best(outline);
   }
 
-  /** The given orders, methods and merges, with new predictions. It throws if they are not legal here. */
+  /**
+   * The given orders, methods and merges, with new predictions. It throws if they are not legal
+   * here.
+   */
   public static Choices cost(
       QueryBlocks outline, Catalog catalog, long shapeClass, Estimates estimates, Choices fixed) {
-    Policy asGiven = (plan, legal) -> {
+    Policy asGiven =
+        (plan, legal) -> {
           requireFit(fixed.blocks().size() == outline.blocks());
           List<Choices.Move> moves = fixed.blocks().get(plan.block().id());
           requireFit(moves.size() == plan.block().items().size());
@@ -141,7 +152,8 @@ public final class Optimizer {
           requireFit(legal.contains(option));
           return List.of(option);
         };
-    return new Optimizer(outline, catalog, -1L, shapeClass, estimates, asGiven, fixed.unmerged()).best(outline);
+    return new Optimizer(outline, catalog, -1L, shapeClass, estimates, asGiven, fixed.unmerged())
+        .best(outline);
   }
 
   private static void requireFit(boolean fits) {
@@ -185,7 +197,8 @@ public final class Optimizer {
             (_, _) -> Math.exp(random.nextGaussian()),
             (_, legal) -> List.of(legal.get(random.nextInt(legal.size()))));
     long bits = any.id();
-    return new Choices(any.blocks(), any.costMicros(), random.nextInt(4), bits % 8 == 0 ? bits / 8 : 0);
+    return new Choices(
+        any.blocks(), any.costMicros(), random.nextInt(4), bits % 8 == 0 ? bits / 8 : 0);
   }
 
   private static Choices search(

@@ -57,11 +57,6 @@ public final class PlanComparison {
     return new PlanComparison(1, 7, 4, 24, 6);
   }
 
-  /** A restart throws work away, so it must be quicker outright. One query is replayed, briefly. */
-  public static PlanComparison forRestarts() {
-    return new PlanComparison(1, 2, 2, 4, 1);
-  }
-
   /** A turn in which neither run finishes gives no pair. */
   public int maxTurns() {
     return maxPairs + SPARE_TURNS;

@@ -13,7 +13,10 @@ import java.util.function.ToDoubleFunction;
  * @param failed hears how far a run had come when it ended in an error, such as a timeout
  */
 public record Budget(
-    double micros, double mostMicros, ToDoubleFunction<RunStats> overrun, Consumer<RunStats> failed) {
+    double micros,
+    double mostMicros,
+    ToDoubleFunction<RunStats> overrun,
+    Consumer<RunStats> failed) {
   public Budget(double micros, double mostMicros, ToDoubleFunction<RunStats> overrun) {
     this(micros, mostMicros, overrun, _ -> {});
   }

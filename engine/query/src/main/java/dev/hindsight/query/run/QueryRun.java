@@ -1,9 +1,9 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.core.HindsightException;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Time;
 import dev.hindsight.operators.Batch;

@@ -68,7 +68,7 @@ final class RemoteService {
   private boolean hasGrown;
 
   private @Nullable Boolean rounds;
- private @Nullable ServiceBody structure;
+  private @Nullable ServiceBody structure;
 
   RemoteService(
       QueryRun run,
@@ -125,8 +125,7 @@ final class RemoteService {
     String pattern =
         asked.variables().isEmpty()
             ? body
-            : asked.narrow(
-                body, structure(), computed(), asked.hasFractions() && rounds(deadline));
+            : asked.narrow(body, structure(), computed(), asked.hasFractions() && rounds(deadline));
     // Data that grows gives at least what was counted before, and an endpoint's own limit does not.
     long counted = countsFirst && !isRandom() ? count(pattern, limit, deadline) : Long.MAX_VALUE;
     // Growth can be told from a default limit only if the query has lifted that.

@@ -100,14 +100,19 @@ final class ServiceOperator implements Operator {
     return new RemoteService(run, address, query, names, () -> body(run, query));
   }
 
-  private ServiceBody body(QueryRun run, String query) { Parsed known = parsed; if (known == null || !known.query.equals(query)) {
+  private ServiceBody body(QueryRun run, String query) {
+    Parsed known = parsed;
+    if (known == null || !known.query.equals(query)) {
       try (MemoryAccount.Holding held = run.account().open()) {
         AtomicLong bytes = new AtomicLong();
         known =
             ParseMeter.during(
-                more -> held.resize(bytes.addAndGet(more)), () -> new Parsed(query, ServiceBody.of(query)));
+                more -> held.resize(bytes.addAndGet(more)),
+                () -> new Parsed(query, ServiceBody.of(query)));
       }
-      parsed = known; } return known.body;
+      parsed = known;
+    }
+    return known.body;
   }
 
   private boolean stream(QueryRun run, RemoteService remote, Batch unit, Sink sink) {

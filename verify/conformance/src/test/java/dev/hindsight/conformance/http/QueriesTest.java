@@ -310,13 +310,13 @@ class QueriesTest extends OnSmallCluster {
     }
   }
 
-
   @Test
   void aSmallLoadTellsThePlannerHowManySubjectsAnObjectHas() {
     load(
         "a",
         IntStream.range(0, 600)
-            .mapToObj(town -> "<urn:town:%d> <urn:within> <urn:land:%d> .\n".formatted(town, town % 15))
+            .mapToObj(
+                town -> "<urn:town:%d> <urn:within> <urn:land:%d> .\n".formatted(town, town % 15))
             .collect(Collectors.joining()));
     String text = Client.encode("SELECT * { ?town <urn:within> <urn:land:3> }");
 

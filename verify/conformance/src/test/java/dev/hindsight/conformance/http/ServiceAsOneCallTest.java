@@ -753,7 +753,6 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         rows("SELECT ?o { VALUES ?s { :a :unknown } SERVICE <E> { ?s :p* ?o } }"));
   }
 
-
   @Test
   void eachQueryOfOneShapeSendsItsOwnConstants() {
     hold(each(6, ":s# :p :o# ; :q :a ."));
