@@ -167,6 +167,31 @@ final class ConjunctionMembers {
     return rivals;
   }
 
+  /**
+   * Rearranges an order of the last members, with their fan-outs, so that each pattern that has
+   * {@link #rivals} is followed by one. The two then run as an {@link Intersection}.
+   */
+  void closeCyclesAtOnce(int[] order, double[] fanOuts) {
+    long placed = all;
+    for (int member : order) {
+      placed &= ~(1L << member);
+    }
+    for (int at = 0; at + 2 < order.length; placed |= 1L << order[at++]) {
+      long rivals = rivals(order[at], placed);
+      for (int later = at + 1; rivals != 0 && later < order.length; later++) {
+        int member = order[later];
+        if ((rivals >>> member & 1) != 0 && fresh(member, placed | 1L << order[at]) == 0) {
+          double fanOut = fanOuts[later];
+          System.arraycopy(order, at + 1, order, at + 2, later - at - 1);
+          System.arraycopy(fanOuts, at + 1, fanOuts, at + 2, later - at - 1);
+          order[at + 1] = member;
+          fanOuts[at + 1] = fanOut;
+          break;
+        }
+      }
+    }
+  }
+
   private boolean extendsRows(int member, long placed) {
     return operators[member] instanceof MatchOperator pattern
         && (ends(pattern) & bound(placed)) != 0;

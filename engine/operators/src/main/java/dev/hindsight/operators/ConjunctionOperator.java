@@ -147,16 +147,13 @@ final class ConjunctionOperator implements Operator {
         if (!(operator instanceof MatchOperator pattern)) {
           return operator.run(run, rows, output -> accept(output.without(step.dead())));
         }
+        MatchOperator.Watch watch = diverted ? null : this;
+        Intersection both = driven == null ? Intersection.of(run, members, step, rows) : null;
         int done =
-            pattern.join(
-                run,
-                rows,
-                step.needsOneMatch(),
-                step.dead(),
-                allowance,
-                diverted ? null : this,
-                driven,
-                this);
+            both != null
+                ? intersect(both, watch)
+                : pattern.join(
+                    run, rows, step.needsOneMatch(), step.dead(), allowance, watch, driven, this);
         if (driven != null) {
           driven.follow(step);
         }
@@ -176,6 +173,17 @@ final class ConjunctionOperator implements Operator {
         Batch rest = rows.range(done, rows.size());
         // The allowance grows with each detour, so two orders cannot hand rows back for ever.
         return new Visit(detour, rest, 2 * allowance + 1, false).timed();
+      }
+
+      /** Runs this member and the next as one. */
+      private int intersect(Intersection both, MatchOperator.@Nullable Watch watch) {
+        int done =
+            both.join(
+                allowance, watch, closed -> restart == null && follow(both.after(step), closed));
+        if (restart != null) {
+          both.uncount();
+        }
+        return done;
       }
 
       private @Nullable SideJoin sideAt(JoinStep first) {

@@ -24,6 +24,7 @@ record JoinStep(
 
   /** The first leg of an order for the last members. */
   static JoinStep of(ConjunctionMembers members, int[] order, double[] fanOuts) {
+    members.closeCyclesAtOnce(order, fanOuts);
     JoinStep step = null;
     long placed = members.all;
     for (int at = order.length - 1; at >= 0; at--) {

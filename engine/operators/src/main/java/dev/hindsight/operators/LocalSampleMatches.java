@@ -64,7 +64,7 @@ final class LocalSampleMatches extends SampleMatches {
       if (wanted == last) {
         values[scout] = values[scout - 1];
       } else {
-        cursor.readMatch(first, wanted, values, scout);
+        cursor.readMatches(first, wanted, values, scout, scout + 1);
         run.scanned(1);
       }
       last = wanted;

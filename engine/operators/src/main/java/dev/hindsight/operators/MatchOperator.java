@@ -108,6 +108,10 @@ final class MatchOperator implements Operator {
       @Nullable Watch watch,
       @Nullable Split split,
       Sink sink) {
+    SemiJoin tested = SemiJoin.of(run, this, input);
+    if (tested != null) {
+      return tested.push(dead, allowance, watch, sink);
+    }
     ShardView.Cursor cursor = byObject ? run.cursor() : run.borrowCursor();
     if (byObject) {
       cursor.preferObjectOrder();
@@ -118,7 +122,7 @@ final class MatchOperator implements Operator {
     cursor = searching(run, cursor);
     int[] ids = constants(run);
     int most = oneIsEnough && !repeatsVariable ? 1 : Integer.MAX_VALUE;
-    Matches matches = new Matches(run, input, slots, dead, repeatsVariable);
+    Matches matches = matches(run, input, dead);
     long allowed = watch == null ? Long.MAX_VALUE : allowance;
     long expected = 0;
     boolean guessed = false;
@@ -194,7 +198,7 @@ final class MatchOperator implements Operator {
           return STOPPED;
         }
         last = Integer.MAX_VALUE;
-        matches = new Matches(run, input, slots, dead, repeatsVariable);
+        matches = matches(run, input, dead);
         run.scanned(most == 1 ? 0 : matches.read(cursor, row, most));
       }
     }
@@ -210,6 +214,21 @@ final class MatchOperator implements Operator {
                   .join(input.select(rows, rows.length));
     }
     return wanted ? row : STOPPED;
+  }
+
+  Matches matches(ShardRun run, Batch input, int[] dead) {
+    return new Matches(run, input, slots, dead, repeatsVariable);
+  }
+
+  /** Whether it reads just one predicate's triples of the default graph, between two ends. */
+  boolean isPlain() {
+    return !named && slots[1] == NO_SLOT && !repeatsVariable && textConditions == null;
+  }
+
+  /** Whether a place has a constant, or a variable that every row binds. */
+  boolean isGiven(Batch rows, int place) {
+    int[] column = column(rows, place);
+    return slots[place] == NO_SLOT || (column != null && !JoinTable.anyUnbound(column, rows.size()));
   }
 
   /** Lets its scans pass over the objects that the filters which follow it would drop. */

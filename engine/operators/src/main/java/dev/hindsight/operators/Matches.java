@@ -112,6 +112,24 @@ final class Matches {
     }
   }
 
+  /**
+   * Gives a row matches for the one end that the input lacks: the values at a range of some indexes.
+   * Returns how far in that range the room reached.
+   */
+  int add(int row, int[] values, int[] indexes, int from, int to) {
+    int added = Math.min(to - from, room());
+    if (count + added > capacity) {
+      grow(count + added + LEAST_ROOM, GROWTH);
+    }
+    int[] column = found[0] != null ? found[0] : found[2];
+    for (int i = 0; column != null && i < added; i++) {
+      column[count + i] = values[indexes[from + i]];
+    }
+    count += added;
+    assign(row, count - added);
+    return from + added;
+  }
+
   /** Gives a row the last so many matches again. There must be room. */
   void repeat(int row, int last) {
     if (count + last > capacity) {

@@ -218,7 +218,12 @@ final class SearchCursor implements ShardView.Cursor {
   }
 
   @Override
-  public void readMatch(int row, int index, int[] values, int at) {
-    rows.readMatch(row, index, values, at);
+  public void readMatches(int row, int index, int[] values, int from, int to) {
+    rows.readMatches(row, index, values, from, to);
+  }
+
+  @Override
+  public boolean hasMatch(int row, int value) {
+    return rows.hasMatch(row, value);
   }
 }

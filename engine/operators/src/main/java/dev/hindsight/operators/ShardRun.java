@@ -44,6 +44,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   /** One array could not hold twice as much. */
   private static final int MOST_TEXT_BYTES = 1 << 30;
 
+  private static final int LIMIT_PER_BITMAP_BYTE = 8;
   private static final int PROBE_EFFORT = 8;
   private static final int ANNOUNCEMENT_GROWTH = 2;
 
@@ -70,6 +71,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   private long quietEntries = Long.MAX_VALUE;
   private ShardView.@Nullable Cursor spareCursor;
   private ShardView.@Nullable Cursor briefCursor;
+  private @Nullable ListBitmaps listBitmaps;
   private int hashedPredicate = UNBOUND;
   private long predicateHash = Region.ANY;
   private long probes;
@@ -293,6 +295,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   protected long overheadBytes() {
     return scratch.ownBytes()
         + pinnedBytes
+        + (listBitmaps == null ? 0 : listBitmaps.bytes())
         + (strangers == null ? 0 : strangers.bytesHeld() - strangers.bytesUsed());
   }
 
@@ -376,6 +379,13 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     spareCursor = cursor;
   }
 
+  final ListBitmaps listBitmaps() {
+    if (listBitmaps == null) {
+      listBitmaps = new ListBitmaps(memoryLimitBytes() / LIMIT_PER_BITMAP_BYTE);
+    }
+    return listBitmaps;
+  }
+
   /** Whether patterns of the default graph may pass over {@link #seek}. */
   final boolean readsStretches() {
     return readsEveryGraph() && !notesFootprint() && !announces();
@@ -385,7 +395,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     return defaultGraphs == null;
   }
 
-  private boolean notesFootprint() {
+  final boolean notesFootprint() {
     return footprint != null && !footprint.isTooLarge();
   }
 

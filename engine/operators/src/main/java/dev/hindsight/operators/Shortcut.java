@@ -11,6 +11,12 @@ public enum Shortcut {
   /** A row closed a cycle from the shorter of its lists. */
   SHORTER_LIST,
 
+  /** A cycle was closed by intersecting two lists. */
+  INTERSECTION,
+
+  /** Rows that share one end of a pattern had the other tested against its one list. */
+  SEMI_JOIN,
+
   /** The two sides of a cross product were each read once. */
   SIDE_JOIN,
 

@@ -167,8 +167,13 @@ public interface ShardView extends AutoCloseable {
       return -1;
     }
 
-    /** Writes the end that the pattern lacks, of one of the {@link #matchesOf} a row. */
-    default void readMatch(int row, int index, int[] values, int at) {
+    /** Writes the end that the pattern lacks, of the {@link #matchesOf} a row from an index on. */
+    default void readMatches(int row, int index, int[] values, int from, int to) {
+      throw new IllegalStateException("the row must be sought");
+    }
+
+    /** Whether one of the {@link #matchesOf} a row has a value at the end that the pattern lacks. */
+    default boolean hasMatch(int row, int value) {
       throw new IllegalStateException("the row must be sought");
     }
 

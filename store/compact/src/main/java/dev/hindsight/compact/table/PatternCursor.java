@@ -116,33 +116,12 @@ public final class PatternCursor implements ShardView.Cursor {
     int number = numberOf(pattern[1]);
     if (number < 0) {
       probes.clear();
-    } else if (checksAgainstConstant(
-        probes, number, pattern, subjectColumn, objectColumn, from, size)) {
-      return;
     } else if (subjectColumn != null || pattern[0] != ANY) {
       probes.lookUp(
           root.table(number), subjectColumn, pattern[0], objectColumn, pattern[2], from, size);
     } else {
       probes.lookUp(root.table(number + 1), objectColumn, pattern[2], null, ANY, from, size);
     }
-  }
-
-  private boolean checksAgainstConstant(
-      Probes with,
-      int number,
-      int[] pattern,
-      int @Nullable [] subjectColumn,
-      int @Nullable [] objectColumn,
-      int from,
-      int size) {
-    if (subjectColumn != null) {
-      return objectColumn == null
-          && pattern[2] != ANY
-          && with.checkAgainst(root.table(number + 1), pattern[2], subjectColumn, from, size);
-    }
-    return objectColumn != null
-        && pattern[0] != ANY
-        && with.checkAgainst(root.table(number), pattern[0], objectColumn, from, size);
   }
 
   @Override
@@ -156,8 +135,13 @@ public final class PatternCursor implements ShardView.Cursor {
   }
 
   @Override
-  public void readMatch(int row, int index, int[] values, int at) {
-    requireNonNull(probes).readMatch(row, index, values, at);
+  public void readMatches(int row, int index, int[] values, int from, int to) {
+    requireNonNull(probes).readMatches(row, index, values, from, to);
+  }
+
+  @Override
+  public boolean hasMatch(int row, int value) {
+    return requireNonNull(probes).hasMatch(row, value);
   }
 
   @Override

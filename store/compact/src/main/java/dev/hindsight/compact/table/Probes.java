@@ -28,7 +28,6 @@ public final class Probes implements ShardView.Stretch {
 
   private final Visibility visibility;
   private final Supplier<TableScan> scans;
-  private final HashedList constant = new HashedList();
   private @Nullable Table table;
 
   // By entry, which is a key and perhaps the one value that is wanted. Equal neighbours share one.
@@ -71,22 +70,6 @@ public final class Probes implements ShardView.Stretch {
   /** Forgets the rows that it has looked up. */
   public void clear() {
     firstRow = endRow = 0;
-  }
-
-  /** Checks rows from one on against one key's list, unless looking each up would be quicker. */
-  boolean checkAgainst(Table in, int key, int[] column, int from, int size) {
-    if (!constant.take(in, key, size - from, scans.get())) {
-      return false;
-    }
-    firstRow = from;
-    endRow = Math.min(size, from + MOST);
-    makeRoom(endRow - from);
-    for (int entry = 0; entry < endRow - from; entry++) {
-      int value = column[from + entry];
-      entries[entry] = value > 0 ? entry : -1;
-      counts[entry] = constant.count(value);
-    }
-    return true;
   }
 
   /** Looks up rows from one on. Where there is no column, a constant stands in. */
@@ -258,14 +241,22 @@ public final class Probes implements ShardView.Stretch {
         : counts[entries[row - firstRow]];
   }
 
-  /** See {@link ShardView.Cursor#readMatch}. */
-  void readMatch(int row, int index, int[] into, int at) {
+  /** See {@link ShardView.Cursor#readMatches}. */
+  void readMatches(int row, int index, int[] into, int from, int to) {
     int entry = entries[row - firstRow];
-    if (index == 0) {
-      into[at] = firstValues[entry];
+    if (index == 0 && to - from == 1) {
+      into[from] = firstValues[entry];
     } else {
-      chunks[entry].read(lists[entry], index, into, null, at, at + 1);
+      chunks[entry].read(lists[entry], index, into, null, from, to);
     }
+  }
+
+  /** See {@link ShardView.Cursor#hasMatch}. */
+  boolean hasMatch(int row, int value) {
+    int entry = entries[row - firstRow];
+    return counts[entry] == 1
+        ? firstValues[entry] == value
+        : value > 0 && chunks[entry].find(lists[entry], value) != Chunk.NO_MEMBER;
   }
 
   private TableScan scanOf(int entry) {

@@ -60,7 +60,11 @@ enum RewriteForm {
       "SELECT * %from { ?a %edge ?e FILTER %exists { ?a %edge ?b OPTIONAL { ?b %edge ?e } FILTER(!BOUND(?e)) } }"),
 
   CYCLES(
-      Set.of(Shortcut.SHORTER_LIST),
+      Set.of(Shortcut.SHORTER_LIST, Shortcut.INTERSECTION, Shortcut.SEMI_JOIN),
+      "SELECT DISTINCT %var %from { %cycle %extra }",
+      "SELECT ?a ?c %from { ?a %edge ?b . ?b %edge ?c FILTER %exists { ?a %edge ?c } }",
+      "SELECT ?a ?b %from { ?a %edge ?b FILTER %exists { ?b %edge ?c . ?c %edge ?a } }",
+      "SELECT * %from { ?a %edge ?b OPTIONAL { ?b :p1 ?c } ?a :p0 ?c . ?c %edge ?b . ?c %edge %node }",
       "SELECT (COUNT(*) AS ?n) %from { %cycle }",
       "SELECT * %from { ?a :p0 ?b . ?a %edge ?c . ?c :p0 ?b }",
       "SELECT ?a (COUNT(*) AS ?n) %from { %cycle %test } GROUP BY ?a"),

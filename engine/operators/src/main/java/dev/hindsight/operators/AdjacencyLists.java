@@ -1,0 +1,213 @@
+package dev.hindsight.operators;
+
+import static dev.hindsight.operators.MatchOperator.NO_SLOT;
+import static dev.hindsight.storage.ShardView.ANY;
+import static dev.hindsight.storage.ShardView.Cursor.PREPARED;
+
+import dev.hindsight.storage.ShardView;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lists that a pattern has for the rows of a batch. One of its ends is the key, and the list is
+ * what the other end may be. A list can be read, or values can be tested against it: by a probe
+ * each, or through a bitmap if the rows that share the key will repay it.
+ */
+final class AdjacencyLists {
+  // In nanoseconds, roughly.
+  static final int READ_COST = 2;
+  private static final int FILL_COST = 3;
+  private static final int LEAST_FILL_COST = 30;
+  private static final int LEAST_PROBE_COST = 6;
+  private static final int MOST_PROBE_COST = 40;
+  private static final int BATCHED_PROBE_COST = 15;
+  private static final int SEEK_COST = 150;
+
+  private final ShardRun run;
+  private final ShardView.Cursor cursor;
+  private final ListBitmaps.Held held;
+  private final int keyPlace;
+  private final int[] ids;
+  private final int size;
+
+  /** Null if the key is a constant. */
+  private final int @Nullable [] keys;
+
+  private final int constant;
+  private int preparedTo;
+  private boolean isBlockPrepared;
+
+  // The list at hand, and the neighbouring rows that share it.
+  private int firstRow;
+  private int endRow;
+  private long name;
+  private long length;
+  private boolean isPrepared;
+  private int nextIndex;
+
+  /**
+   * The pattern must be {@linkplain MatchOperator#isPlain plain}.
+   *
+   * @param keyPlace 0 or 2: a constant, or a variable that every row binds
+   */
+  AdjacencyLists(ShardRun run, MatchOperator pattern, int keyPlace, Batch rows, ShardView.Cursor cursor) {
+    this.run = run;
+    this.keyPlace = keyPlace;
+    this.cursor = cursor;
+    held = run.listBitmaps().of(pattern);
+    ids = pattern.constants(run);
+    size = rows.size();
+    constant = ids[keyPlace];
+    keys = pattern.slot(keyPlace) == NO_SLOT ? null : rows.column(pattern.slot(keyPlace));
+  }
+
+  /** Turns to a row's list, and says about how long it is, and no less. Rows must ascend. */
+  long moveTo(int row) {
+    if (row >= endRow) {
+      lookUp(row);
+    }
+    return length;
+  }
+
+  /** The end of the neighbouring rows that share the list at hand. */
+  int endRow() {
+    return endRow;
+  }
+
+  private void lookUp(int row) {
+    int key = keys == null ? constant : keys[row];
+    int end = keys == null ? size : row + 1;
+    while (keys != null && end < size && keys[end] == key) {
+      end++;
+    }
+    firstRow = row;
+    endRow = end;
+    ids[keyPlace] = key;
+    ids[2 - keyPlace] = ANY;
+    name = (long) ids[1] << Integer.SIZE | Integer.toUnsignedLong(keyPlace == 0 ? key : -key);
+    if (row >= preparedTo) {
+      prepare(row);
+    }
+    length = isBlockPrepared ? cursor.matchesOf(row) : -1;
+    isPrepared = length >= 0;
+    if (isPrepared) {
+      run.probed(1);
+    } else {
+      length = run.seek(cursor, ids, false) ? cursor.estimate() : 0;
+    }
+  }
+
+  private void prepare(int row) {
+    // A key that fills a block is looked up alone.
+    int end = endRow - row >= PREPARED / 2 ? row + 1 : size;
+    preparedTo = Math.min(end, row + PREPARED);
+    isBlockPrepared = run.readsStretches();
+    if (isBlockPrepared) {
+      cursor.prepare(ids, keyPlace == 0 ? keys : null, keyPlace == 2 ? keys : null, row, end);
+    } else {
+      run.willSeek(keys, row, preparedTo);
+    }
+  }
+
+  /** Starts to {@link #read} the list at hand, which must not be empty. */
+  void rewind() {
+    nextIndex = 0;
+    if (!isPrepared) {
+      ids[2 - keyPlace] = ANY;
+      run.peek(cursor, ids, false);
+    }
+  }
+
+  /** Writes up to so many more values, and says how many. Fewer means that they have run out. */
+  int read(int[] into, int most) {
+    int count;
+    if (isPrepared) {
+      count = (int) Math.min(most, length - nextIndex);
+      cursor.readMatches(firstRow, nextIndex, into, 0, count);
+      nextIndex += count;
+    } else {
+      count = cursor.next(keyPlace == 0 ? null : into, null, keyPlace == 0 ? into : null, null, 0, most);
+    }
+    run.scanned(count);
+    return count;
+  }
+
+  /** What it costs a row to test so many values against the list at hand, beyond reading them. */
+  long testCost(int row, long values) {
+    if (isInBitmap()) {
+      return 0;
+    }
+    long byProbes = values * probeCost();
+    return repaysBitmap(byProbes * (endRow - row))
+        ? Math.min(byProbes, fillCost() / (endRow - row))
+        : byProbes;
+  }
+
+  /** Says that about so many values will be tested against the list at hand, which is not empty. */
+  void expectTests(long values) {
+    fillIfRepaid(values * probeCost());
+  }
+
+  /**
+   * Whether the list at hand is now in the bitmap, for so many rows. If not, they must be looked up
+   * by their own keys, and that counts toward filling it for later ones.
+   */
+  boolean fillsForBatch(int rows) {
+    long byLookUps = (long) rows * (isBlockPrepared ? BATCHED_PROBE_COST : SEEK_COST);
+    fillIfRepaid(byLookUps);
+    held.spent += byLookUps;
+    return held.isFilled;
+  }
+
+  private void fillIfRepaid(long byProbes) {
+    if (held.list != name) {
+      held.list = name;
+      held.isFilled = false;
+      held.spent = 0;
+    }
+    if (!held.isFilled && repaysBitmap(byProbes)) {
+      long before = held.bitmap.bytes();
+      rewind();
+      held.bitmap.fill(read(held.bitmap.clear((int) length), (int) length));
+      held.isFilled = true;
+      run.listBitmaps().grew(held.bitmap.bytes() - before);
+    }
+  }
+
+  private boolean isInBitmap() {
+    return held.list == name && held.isFilled;
+  }
+
+  private boolean repaysBitmap(long byProbes) {
+    return fillCost() <= byProbes + (held.list == name ? held.spent : 0)
+        && run.listBitmaps().hasRoom(held, length);
+  }
+
+  private long fillCost() {
+    return (isPrepared ? LEAST_FILL_COST : SEEK_COST) + FILL_COST * length;
+  }
+
+  private long probeCost() {
+    return isPrepared ? Math.min(MOST_PROBE_COST, LEAST_PROBE_COST + length / 2) : SEEK_COST;
+  }
+
+  /** Like {@link IdBitmap#select}, with the list at hand. The values must be bound. */
+  int select(int[] values, int from, int to, int[] indexes, int at) {
+    if (isInBitmap()) {
+      run.spend(to - from);
+      return held.bitmap.select(values, from, to, indexes, at);
+    }
+    int end = at;
+    for (int i = from; i < to; i++) {
+      indexes[end] = i;
+      end += (isPrepared ? cursor.hasMatch(firstRow, values[i]) : isFound(values[i])) ? 1 : 0;
+    }
+    run.probed(isPrepared ? to - from : 0);
+    held.spent += (to - from) * probeCost();
+    return end;
+  }
+
+  private boolean isFound(int value) {
+    ids[2 - keyPlace] = value;
+    return run.peek(cursor, ids, false) && cursor.next(null, null, null, null, 0, 1) == 1;
+  }
+}

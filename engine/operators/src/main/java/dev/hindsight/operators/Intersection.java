@@ -1,0 +1,196 @@
+package dev.hindsight.operators;
+
+import static dev.hindsight.operators.MatchOperator.NO_SLOT;
+import static dev.hindsight.operators.MatchOperator.STOPPED;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Closes a cycle: binds a variable from the lists of two patterns at once. For each row it reads one
+ * list and tests the values against the other, whichever way is cheaper. So a row costs no more than
+ * a probe for each value of its shorter list, and no row is made for a value that only one list has.
+ */
+final class Intersection {
+  private static final int MOST_AT_A_TIME = 1024;
+  private static final int LEAST_AT_A_TIME = 16;
+
+  /** Where both lists are longer, a third pattern may be worth asking for a shorter one. */
+  private static final int LONG_LIST = 256;
+
+  /** Rare results wait for no more than so many batches of values, since a few may be enough. */
+  private static final int BATCHES_BETWEEN_PUSHES = 32;
+
+  private final ShardRun run;
+  private final Batch rows;
+  private final JoinStep step;
+  private final JoinStep closing;
+  private final MatchOperator pattern;
+  private final int[] dead;
+  private final boolean oneIsEnough;
+  private final AdjacencyLists first;
+  private final AdjacencyLists second;
+  private int[] values = {};
+  private int[] indexes = {};
+  private Matches matches;
+  private long testedSincePush;
+
+  // The rows that the first pattern alone would have given: in all, and as far as the run knows.
+  private long firstMatches;
+  private long countedMatches;
+  private long countedResults;
+
+  private Intersection(ShardRun run, ConjunctionMembers members, JoinStep step, Batch rows, int slot) {
+    this.run = run;
+    this.rows = rows;
+    this.step = step;
+    closing = requireNonNull(step.next());
+    pattern = (MatchOperator) members.operators[step.member()];
+    first = listsOf(pattern, slot);
+    second = listsOf((MatchOperator) members.operators[closing.member()], slot);
+    dead = Arrays.copyOf(step.dead(), step.dead().length + closing.dead().length);
+    System.arraycopy(closing.dead(), 0, dead, step.dead().length, closing.dead().length);
+    oneIsEnough = needsOneMatch(closing, slot);
+    matches = pattern.matches(run, rows, dead);
+  }
+
+  /**
+   * Null unless the patterns of a step and the next both lead from what every row binds to one
+   * variable that none binds.
+   */
+  static @Nullable Intersection of(ShardRun run, ConjunctionMembers members, JoinStep step, Batch rows) {
+    JoinStep closing = step.next();
+    if (closing == null || (step.rivals() >>> closing.member() & 1) == 0 || run.announces()) {
+      return null;
+    }
+    int slot = openEnd((MatchOperator) members.operators[step.member()], rows);
+    if (slot == NO_SLOT || slot != openEnd((MatchOperator) members.operators[closing.member()], rows)) {
+      return null;
+    }
+    // Inside an EXISTS, a row's further partners must wait to see whether they are needed.
+    return run.firstMatches(rows) == null || needsOneMatch(closing, slot)
+        ? new Intersection(run, members, step, rows, slot)
+        : null;
+  }
+
+  private static boolean needsOneMatch(JoinStep closing, int slot) {
+    return closing.needsOneMatch() && IntStream.of(closing.dead()).anyMatch(dead -> dead == slot);
+  }
+
+  private AdjacencyLists listsOf(MatchOperator own, int slot) {
+    return new AdjacencyLists(run, own, own.slot(0) == slot ? 2 : 0, rows, run.cursor());
+  }
+
+  private static int openEnd(MatchOperator pattern, Batch rows) {
+    for (int place = 0; place <= 2 && pattern.isPlain(); place += 2) {
+      int slot = pattern.slot(place);
+      if (slot != NO_SLOT && rows.column(slot) == null && pattern.isGiven(rows, 2 - place)) {
+        return slot;
+      }
+    }
+    return NO_SLOT;
+  }
+
+  /** Where its results go on, in an order that may have been revised since it began. */
+  @Nullable JoinStep after(JoinStep revised) {
+    JoinStep next = revised.next();
+    return next != null && next.member() == closing.member() ? next.next() : closing.next();
+  }
+
+  /** Takes back the rows that it has counted out of its steps. */
+  void uncount() {
+    count(-countedMatches, -countedResults);
+  }
+
+  /** History hears of both steps as if one had followed the other. */
+  private void count(long between, long results) {
+    run.count(step.counter(), 0, between);
+    run.count(closing.counter(), between, results);
+    countedMatches += between;
+    countedResults += results;
+  }
+
+  /** Like {@link MatchOperator#join}. A row counts against the allowance with its shorter list. */
+  int join(long allowance, MatchOperator.@Nullable Watch watch, Sink sink) {
+    run.took(Shortcut.INTERSECTION);
+    long allowed = allowance;
+    long expected = 0;
+    int row = 0;
+    for (; row < rows.size(); row++) {
+      long ofFirst = first.moveTo(row);
+      long ofSecond = ofFirst == 0 ? 0 : second.moveTo(row);
+      long shorter = Math.min(ofFirst, ofSecond);
+      if (watch != null && shorter > LONG_LIST && watch.takes(row, shorter)) {
+        continue;
+      }
+      expected += shorter;
+      if (watch != null && expected > allowed) {
+        allowed = watch.exceeded(row, shorter, expected);
+        if (allowed < 0) {
+          break;
+        }
+      }
+      firstMatches += ofFirst;
+      if (shorter > 0 && !intersect(row, ofFirst, ofSecond, sink)) {
+        return STOPPED;
+      }
+    }
+    return push(sink) ? row : STOPPED;
+  }
+
+  private boolean intersect(int row, long ofFirst, long ofSecond, Sink sink) {
+    boolean readsFirst =
+        AdjacencyLists.READ_COST * ofFirst + second.testCost(row, ofFirst)
+            <= AdjacencyLists.READ_COST * ofSecond + first.testCost(row, ofSecond);
+    AdjacencyLists read = readsFirst ? first : second;
+    AdjacencyLists tested = readsFirst ? second : first;
+    long left = readsFirst ? ofFirst : ofSecond;
+    tested.expectTests(left * (tested.endRow() - row));
+    if (values.length < Math.min(left, MOST_AT_A_TIME)) {
+      values = new int[Math.clamp(2 * left, LEAST_AT_A_TIME, MOST_AT_A_TIME)];
+      indexes = new int[values.length];
+    }
+    read.rewind();
+    for (int count = values.length; left > 0 && count == values.length; left -= count) {
+      count = read.read(values, values.length);
+      int found = tested.select(values, 0, count, indexes, 0);
+      if (!add(row, count, found, sink)) {
+        return false;
+      }
+      if (found > 0 && oneIsEnough) {
+        break;
+      }
+    }
+    return true;
+  }
+
+  /** Takes the values that were found, of so many that were tested. */
+  private boolean add(int row, int tested, int found, Sink sink) {
+    int end = oneIsEnough ? Math.min(1, found) : found;
+    for (int at = 0; at < end; ) {
+      at = matches.add(row, values, indexes, at, end);
+      if (matches.room() == 0 && !push(sink)) {
+        return false;
+      }
+    }
+    testedSincePush += tested;
+    return testedSincePush < (long) BATCHES_BETWEEN_PUSHES * run.batchRows() || push(sink);
+  }
+
+  private boolean push(Sink sink) {
+    testedSincePush = 0;
+    count(firstMatches - countedMatches, matches.count());
+    if (matches.count() == 0) {
+      return true;
+    }
+    Batch output = matches.take();
+    matches = pattern.matches(run, rows, dead);
+    run.passed(output.size());
+    long bytes = run.reserveNewColumns(rows, output);
+    boolean wanted = sink.accept(output);
+    run.release(bytes);
+    return wanted;
+  }
+}
