@@ -326,7 +326,7 @@ class CompactStoreModelTest {
         all.stream().collect(Collectors.groupingBy(Quad::object, Collectors.counting())), counted);
   }
 
-  /** Many rows against one subject or object, whose list may be read in place of theirs. */
+  /** Many rows against one subject or object: each looked up, and each tested in its one list. */
   private void checkConstant(Reads reads, ShardView.Cursor cursor, Set<Quad> quads) {
     if (quads.isEmpty()) {
       return;
@@ -361,6 +361,16 @@ class CompactStoreModelTest {
       assertArrayEquals(
           IntStream.range(0, column.length).filter(row -> matching.contains(column[row])).toArray(),
           Arrays.copyOf(rows, stretch.read(null, rows, 0)));
+      cursor.prepare(pattern, null, null, 0, 1);
+      if (cursor.matchesOf(0) >= 0) {
+        int[] list = new int[cursor.matchesOf(0)];
+        cursor.readMatches(0, 0, list, 0, list.length / 2);
+        cursor.readMatches(0, list.length / 2, list, list.length / 2, list.length);
+        assertEquals(matching.stream().sorted().toList(), IntStream.of(list).boxed().toList());
+        for (int value : column) {
+          assertEquals(matching.contains(value), cursor.hasMatch(0, value));
+        }
+      }
     }
   }
 

@@ -77,9 +77,17 @@ record LongLists(long address, int codeWidth, int memberWidth) {
     long place = Memory.bits(address, entry + codeWidth, placeWidth);
     int width = ((int) place & ((1 << WIDTH_BITS) - 1)) + memberWidth;
     long bit = list + COUNT_BITS + blocks * stride + (place >>> WIDTH_BITS);
-    for (int left = Math.min(BLOCK, count - block * BLOCK);
-        left > 0 && code < wanted;
-        left--, bit += width) {
+    int left = Math.min(BLOCK, count - block * BLOCK);
+    for (int each = GapSums.fields(width);
+        each > 0 && left > each;
+        left -= each, bit += (long) each * width) {
+      int ahead = code + each + GapSums.of(address, bit, width, memberWidth);
+      if (ahead >= wanted) {
+        break;
+      }
+      code = ahead;
+    }
+    for (; left > 0 && code < wanted; left--, bit += width) {
       long field = Memory.bits(address, bit, width);
       code += 1 + (int) (field >>> memberWidth);
       if (code == wanted) {
