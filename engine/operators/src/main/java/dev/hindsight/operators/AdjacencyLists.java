@@ -49,7 +49,8 @@ final class AdjacencyLists {
    *
    * @param keyPlace 0 or 2: a constant, or a variable that every row binds
    */
-  AdjacencyLists(ShardRun run, MatchOperator pattern, int keyPlace, Batch rows, ShardView.Cursor cursor) {
+  AdjacencyLists(
+      ShardRun run, MatchOperator pattern, int keyPlace, Batch rows, ShardView.Cursor cursor) {
     this.run = run;
     this.keyPlace = keyPlace;
     this.cursor = cursor;
@@ -125,7 +126,9 @@ final class AdjacencyLists {
       cursor.readMatches(firstRow, nextIndex, into, 0, count);
       nextIndex += count;
     } else {
-      count = cursor.next(keyPlace == 0 ? null : into, null, keyPlace == 0 ? into : null, null, 0, most);
+      count =
+          cursor.next(
+              keyPlace == 0 ? null : into, null, keyPlace == 0 ? into : null, null, 0, most);
     }
     run.scanned(count);
     return count;

@@ -67,8 +67,8 @@ final class IdBitmap {
   }
 
   /**
-   * Writes the indexes of those values in a range that it has, and returns the place after the last.
-   * There must be room for all of the range.
+   * Writes the indexes of those values in a range that it has, and returns the place after the
+   * last. There must be room for all of the range.
    */
   int select(int[] values, int from, int to, int[] indexes, int at) {
     long[] bits = words;

@@ -9,9 +9,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes a cycle: binds a variable from the lists of two patterns at once. For each row it reads one
- * list and tests the values against the other, whichever way is cheaper. So a row costs no more than
- * a probe for each value of its shorter list, and no row is made for a value that only one list has.
+ * Closes a cycle: binds a variable from the lists of two patterns at once. For each row it reads
+ * one list and tests the values against the other, whichever way is cheaper. So a row costs no more
+ * than a probe for each value of its shorter list, and no row is made for a value that only one
+ * list has.
  */
 final class Intersection {
   private static final int MOST_AT_A_TIME = 1024;
@@ -42,7 +43,8 @@ final class Intersection {
   private long countedMatches;
   private long countedResults;
 
-  private Intersection(ShardRun run, ConjunctionMembers members, JoinStep step, Batch rows, int slot) {
+  private Intersection(
+      ShardRun run, ConjunctionMembers members, JoinStep step, Batch rows, int slot) {
     this.run = run;
     this.rows = rows;
     this.step = step;
@@ -60,13 +62,15 @@ final class Intersection {
    * Null unless the patterns of a step and the next both lead from what every row binds to one
    * variable that none binds.
    */
-  static @Nullable Intersection of(ShardRun run, ConjunctionMembers members, JoinStep step, Batch rows) {
+  static @Nullable Intersection of(
+      ShardRun run, ConjunctionMembers members, JoinStep step, Batch rows) {
     JoinStep closing = step.next();
     if (closing == null || (step.rivals() >>> closing.member() & 1) == 0 || run.announces()) {
       return null;
     }
     int slot = openEnd((MatchOperator) members.operators[step.member()], rows);
-    if (slot == NO_SLOT || slot != openEnd((MatchOperator) members.operators[closing.member()], rows)) {
+    if (slot == NO_SLOT
+        || slot != openEnd((MatchOperator) members.operators[closing.member()], rows)) {
       return null;
     }
     // Inside an EXISTS, a row's further partners must wait to see whether they are needed.

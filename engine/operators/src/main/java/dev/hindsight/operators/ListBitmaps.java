@@ -36,7 +36,8 @@ final class ListBitmaps {
 
   /** Whether a list of so many ids may go into a pattern's bitmap. */
   boolean hasRoom(Held held, long ids) {
-    return ids <= MOST_IDS && bytes - held.bitmap.bytes() + ids * IdBitmap.BYTES_PER_ID <= mostBytes;
+    return ids <= MOST_IDS
+        && bytes - held.bitmap.bytes() + ids * IdBitmap.BYTES_PER_ID <= mostBytes;
   }
 
   void grew(long by) {

@@ -228,7 +228,8 @@ final class MatchOperator implements Operator {
   /** Whether a place has a constant, or a variable that every row binds. */
   boolean isGiven(Batch rows, int place) {
     int[] column = column(rows, place);
-    return slots[place] == NO_SLOT || (column != null && !JoinTable.anyUnbound(column, rows.size()));
+    return slots[place] == NO_SLOT
+        || (column != null && !JoinTable.anyUnbound(column, rows.size()));
   }
 
   /** Lets its scans pass over the objects that the filters which follow it would drop. */

@@ -113,8 +113,8 @@ final class Matches {
   }
 
   /**
-   * Gives a row matches for the one end that the input lacks: the values at a range of some indexes.
-   * Returns how far in that range the room reached.
+   * Gives a row matches for the one end that the input lacks: the values at a range of some
+   * indexes. Returns how far in that range the room reached.
    */
   int add(int row, int[] values, int[] indexes, int from, int to) {
     int added = Math.min(to - from, room());

@@ -43,7 +43,8 @@ final class SemiJoin {
     }
     int subjectChanges = changes(pattern, 0, rows);
     int objectChanges = changes(pattern, 2, rows);
-    if (LEAST_SHARING * Math.min(subjectChanges, objectChanges) >= Math.min(MOST_SAMPLED, rows.size())) {
+    if (LEAST_SHARING * Math.min(subjectChanges, objectChanges)
+        >= Math.min(MOST_SAMPLED, rows.size())) {
       return null;
     }
     int keyPlace = subjectChanges <= objectChanges ? 0 : 2;

@@ -20,7 +20,8 @@ class IdBitmapTest {
       int least = 1 + random.nextInt(1 << 30);
       int[] ids =
           random
-              .ints(random.nextInt(1 << random.nextInt(9)), least, least + (1 << random.nextInt(30)))
+              .ints(
+                  random.nextInt(1 << random.nextInt(9)), least, least + (1 << random.nextInt(30)))
               .distinct()
               .toArray();
       System.arraycopy(ids, 0, bitmap.clear(ids.length), 0, ids.length);
@@ -29,7 +30,10 @@ class IdBitmapTest {
       Set<Integer> set = IntStream.of(ids).boxed().collect(Collectors.toSet());
       int[] values =
           IntStream.concat(IntStream.of(ids), IntStream.of(before))
-              .flatMap(id -> IntStream.of(id, -id, id + (1 << random.nextInt(28)), id - (1 << random.nextInt(28))))
+              .flatMap(
+                  id ->
+                      IntStream.of(
+                          id, -id, id + (1 << random.nextInt(28)), id - (1 << random.nextInt(28))))
               .toArray();
       int[] indexes = new int[values.length];
       assertArrayEquals(

@@ -172,7 +172,9 @@ public interface ShardView extends AutoCloseable {
       throw new IllegalStateException("the row must be sought");
     }
 
-    /** Whether one of the {@link #matchesOf} a row has a value at the end that the pattern lacks. */
+    /**
+     * Whether one of the {@link #matchesOf} a row has a value at the end that the pattern lacks.
+     */
     default boolean hasMatch(int row, int value) {
       throw new IllegalStateException("the row must be sought");
     }

@@ -77,7 +77,8 @@ class CyclesTest {
     }
     try (TestFederation federation = new TestFederation(folder, 1, 1)) {
       for (int store : new int[] {0, 1}) {
-        federation.insert(store, edges.stream().filter(edge -> edge.store == store).map(Edge::quad).toList());
+        federation.insert(
+            store, edges.stream().filter(edge -> edge.store == store).map(Edge::quad).toList());
       }
       federation.settleCopy();
       check(federation, federation.catalog(), Query.ALL_STORES, "", edges);
@@ -106,7 +107,8 @@ class CyclesTest {
     return new Edge(random.nextInt(2), random.nextInt(NODES), random.nextInt(NODES));
   }
 
-  private void check(TestFederation federation, Catalog at, long stores, String from, Collection<Edge> edges) {
+  private void check(
+      TestFederation federation, Catalog at, long stores, String from, Collection<Edge> edges) {
     BitSet[] out = Stream.generate(BitSet::new).limit(NODES).toArray(BitSet[]::new);
     BitSet[] in = Stream.generate(BitSet::new).limit(NODES).toArray(BitSet[]::new);
     for (Edge edge : edges) {
@@ -121,7 +123,8 @@ class CyclesTest {
               .mapToInt(COUNTS.get(pattern))
               .sum();
       String text = "PREFIX : <urn:x:> SELECT (COUNT(*) AS ?n) " + from + " { " + pattern + " }";
-      Query query = federation.query(Queries.parse(text, null), stores).on(federation.copy(Coverage.ALL));
+      Query query =
+          federation.query(Queries.parse(text, null), stores).on(federation.copy(Coverage.ALL));
       assertEquals(
           List.of(List.of(Term.integer(expected))),
           federation.select(query.replay(at, query.deadline()), random),

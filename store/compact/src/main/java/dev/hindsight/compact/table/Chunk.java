@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Chunk {
   static final int NO_MEMBER = -1;
 
+  /** How many values of a short list are written at a time. */
+  static final int AT_ONCE = 4;
+
   private static final int CHANGES_PER_MARK_WORD = 2;
   private static final int LEAST_MARK_WORDS = 4;
 
@@ -228,10 +231,34 @@ public final class Chunk {
     }
   }
 
-  /** The same for neighbouring fields, which all are rows. */
+  /**
+   * Writes the values of a list that is neither empty nor long, and a row's number beside each. It
+   * writes {@link #AT_ONCE} at a time, which is quicker than a mispredicted branch for each list,
+   * so there must be room for a few more.
+   */
+  void readShort(long list, int[] into, int[] rowsInto, int row, int from) {
+    int first = (int) list;
+    int last = first + (int) (list >>> Integer.SIZE) - 1;
+    int at = from;
+    do {
+      into[at] = valueOf(first);
+      into[at + 1] = valueOf(Math.min(last, first + 1));
+      into[at + 2] = valueOf(Math.min(last, first + 2));
+      into[at + 3] = valueOf(Math.min(last, first + 3));
+      rowsInto[at] = rowsInto[at + 1] = rowsInto[at + 2] = rowsInto[at + 3] = row;
+      at += AT_ONCE;
+      first += AT_ONCE;
+    } while (first <= last);
+  }
+
+  private int valueOf(int field) {
+    return values.number((int) (field(field) >>> memberWidth) - bias);
+  }
+
+  /** Like {@link #read}, for neighbouring fields that all are rows. */
   void readFields(int first, int[] into, int @Nullable [] memberCodes, int from, int to) {
     for (int at = from; at < to; at++) {
-      into[at] = values.number((int) (field(first + at - from) >>> memberWidth) - bias);
+      into[at] = valueOf(first + at - from);
     }
     for (int at = from; memberCodes != null && at < to; at++) {
       memberCodes[at] = (int) field(first + at - from) & ((1 << memberWidth) - 1);

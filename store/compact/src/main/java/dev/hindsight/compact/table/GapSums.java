@@ -4,8 +4,8 @@ import dev.hindsight.compact.memory.Memory;
 
 /**
  * Adds up the gaps of several neighbouring fields with one multiplication, so that a search passes
- * over a word of a {@linkplain LongLists long list} at a time. Even and odd fields are masked apart,
- * which leaves each room for the carries.
+ * over a word of a {@linkplain LongLists long list} at a time. Even and odd fields are masked
+ * apart, which leaves each room for the carries.
  */
 final class GapSums {
   private static final int MOST_FIELDS = 8;

@@ -281,13 +281,22 @@ public final class Probes implements ShardView.Stretch {
     int limit = from + mostMatches;
     int sought = 0;
     int found = 0;
+    // Where it is negative, no list is read a few values at once.
+    int roomy =
+        into == null || values[0] != ANY || 2 * mostMatches < 3 * (stretchEnd - stretchStart)
+            ? -1
+            : Math.min(into.length, rows.length) - Chunk.AT_ONCE;
     for (int row = stretchStart, previous = -1, own = 0; row < stretchEnd; row++) {
       int entry = entries[row - firstRow];
       int isNew = Integer.signum(entry - previous);
       previous = entry;
-      if (counts[entry] >>> 1 == 0 && at < limit) {
+      int count = counts[entry];
+      if (into != null && count > 0 && count < LongLists.LEAST_ROWS && at + count <= roomy) {
+        own = count;
+        chunks[entry].readShort(lists[entry], into, rows, row, at);
+      } else if (count >>> 1 == 0 && at < limit) {
         // Whether a row has its one match is hard to predict, so it is written either way.
-        own = counts[entry];
+        own = count;
         rows[at] = row;
         if (into != null) {
           into[at] = firstValues[entry];
