@@ -1,5 +1,7 @@
 package dev.hindsight.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -9,42 +11,61 @@ import org.jspecify.annotations.Nullable;
  * the order that they were found.
  */
 final class PathGraph {
-  private static final int NODE_BYTES = 32;
+  private static final int NODE_BYTES = 24;
   private static final int EDGE_BYTES = 16;
+  private static final int PLAIN_WORK_PER_ROW = 16;
 
+  final Run run;
+  final Plan.Closure plan;
   final Side forward;
 
-  /** Null unless the path can be walked from its end. */
+  /** Null unless edges are also listed by their targets. */
   final @Nullable Side backward;
 
-  private final Run run;
-  private final Plan.Closure plan;
   private final int width;
   private final TupleSet nodes;
-  private int[] visited = new int[16];
-  private int[] reached = new int[16];
   private int edges;
-  private int walks;
 
-  /** For batches of so many slots. */
-  PathGraph(Run run, Plan.Closure plan, Operator step, @Nullable Operator stepBack, int width) {
+  /**
+   * For batches of so many slots.
+   *
+   * @param listsBack whether to list edges by their targets even without a step back
+   */
+  PathGraph(
+      Run run,
+      Plan.Closure plan,
+      Operator step,
+      @Nullable Operator stepBack,
+      boolean listsBack,
+      int width) {
     this.run = run;
     this.plan = plan;
     this.width = width;
     nodes = new TupleSet(1 + plan.carried().length);
     forward = new Side(step, plan.from());
-    backward = stepBack == null ? null : new Side(stepBack, plan.to());
+    backward = stepBack == null && !listsBack ? null : new Side(stepBack, plan.to());
+  }
+
+  int nodes() {
+    return nodes.size();
   }
 
   int edges() {
     return edges;
   }
 
+  /** The nodes and edges that are explored for so many rows before anything is done to stop. */
+  long plainWork(int rows) {
+    return run.batchRows() / 4 + 1 + (long) PLAIN_WORK_PER_ROW * rows;
+  }
+
   /** The node that each row has in a slot. */
   int[] nodesOf(Batch batch, int slot) {
     int[][] columns = batch.columns(slotsOfNode(slot));
     int[] numbers = new int[batch.size()];
+    int before = nodes.size();
     nodes.expect(numbers.length).addAll(columns, 0, numbers.length, numbers);
+    run.reserve((long) NODE_BYTES * (nodes.size() - before));
     return numbers;
   }
 
@@ -62,6 +83,11 @@ final class PathGraph {
     return bound;
   }
 
+  /** A row for each of some nodes, which has it in a slot and binds nothing else. */
+  Batch rowsOf(int[] some, int slot) {
+    return bind(new Batch(new int[width][], some.length), slot, some);
+  }
+
   /** That of its term, and those that a walk carries. */
   private int[] slotsOfNode(int slot) {
     int[] slots = new int[1 + plan.carried().length];
@@ -70,52 +96,10 @@ final class PathGraph {
     return slots;
   }
 
-  /** Counts the nodes that a start reaches over the first so many edges. */
-  int walk(int start, int knownEdges) {
-    if (visited.length < nodes.size()) {
-      visited = new int[2 * nodes.size()];
-      reached = new int[visited.length];
-    }
-    walks++;
-    int count = 0;
-    if (plan.reflexive()) {
-      visited[start] = walks;
-      reached[count++] = start;
-    }
-    int next = count;
-    count = visitNeighbours(start, knownEdges, count);
-    while (plan.transitive() && next < count) {
-      count = visitNeighbours(reached[next++], knownEdges, count);
-      run.spend(1);
-    }
-    run.passed(count);
-    return count;
-  }
-
-  /** One of the nodes of the last walk. */
-  int reached(int index) {
-    return reached[index];
-  }
-
-  boolean wasReached(int node) {
-    return visited[node] == walks;
-  }
-
-  private int visitNeighbours(int node, int knownEdges, int before) {
-    int count = before;
-    for (int edge = forward.lastEdgeOf(node); edge != 0; edge = forward.previous[edge]) {
-      int neighbour = forward.target[edge];
-      if (edge <= knownEdges && visited[neighbour] != walks) {
-        visited[neighbour] = walks;
-        reached[count++] = neighbour;
-      }
-    }
-    return count;
-  }
-
   private void add(Batch steps) {
     int[] from = nodesOf(steps, plan.from());
     int[] to = nodesOf(steps, plan.to());
+    run.reserve((backward == null ? 1L : 2L) * EDGE_BYTES * steps.size());
     for (int row = 0; row < from.length; row++) {
       link(from[row], to[row]);
     }
@@ -129,7 +113,6 @@ final class PathGraph {
         }
       }
     }
-    run.reserve((backward == null ? 1L : 2L) * EDGE_BYTES * steps.size());
   }
 
   private void link(int from, int to) {
@@ -140,16 +123,20 @@ final class PathGraph {
     }
   }
 
-  /** The edges as they are followed in one direction. */
+  /** The edges as they are followed in one direction. Each node has a list of its own. */
   final class Side {
-    private final Operator step;
+    private final @Nullable Operator step;
     private final int given;
     private final BitSet expanded = new BitSet();
+
+    /** The nodes from which only expanded ones can be reached. */
+    private final BitSet explored = new BitSet();
+
     private int[] lastEdge = new int[16];
     private int[] target = new int[16];
     private int[] previous = new int[16];
 
-    private Side(Operator step, int given) {
+    private Side(@Nullable Operator step, int given) {
       this.step = step;
       this.given = given;
     }
@@ -167,8 +154,18 @@ final class PathGraph {
       return frontier;
     }
 
-    private int lastEdgeOf(int node) {
+    /** The latest of a node's edges, or 0. */
+    int lastEdgeOf(int node) {
       return node < lastEdge.length ? lastEdge[node] : 0;
+    }
+
+    /** The edge that the same node had before this one, or 0. */
+    int previous(int edge) {
+      return previous[edge];
+    }
+
+    int target(int edge) {
+      return target[edge];
     }
 
     private void link(int near, int far) {
@@ -187,15 +184,15 @@ final class PathGraph {
     /** Asks for the edges of some nodes. Past so many it stops, and they stay unexpanded. */
     private void expand(int[] some, long mostEdges) {
       int before = edges;
-      step.run(
-          run,
-          bind(new Batch(new int[width][], some.length), given, some),
-          steps -> {
-            add(steps);
-            return edges - before <= mostEdges;
-          });
+      requireNonNull(step)
+          .run(
+              run,
+              rowsOf(some, given),
+              steps -> {
+                add(steps);
+                return edges - before <= mostEdges;
+              });
       if (edges - before <= mostEdges) {
-        run.reserve((long) NODE_BYTES * some.length);
         for (int node : some) {
           expanded.set(node);
         }
@@ -220,7 +217,17 @@ final class PathGraph {
       for (; head < tail && side.isExpanded(queue[head]); head++) {
         offerNeighbours(queue[head]);
       }
+      if (head == tail) {
+        side.explored.or(seen);
+      }
       return head == tail;
+    }
+
+    /** Asks for edges until it has taken about so many nodes and edges, or is exhausted. */
+    void explore(long work) {
+      for (long done = 0; done < work && !isExhausted(); ) {
+        done += advance(Long.MAX_VALUE);
+      }
     }
 
     /**
@@ -230,7 +237,7 @@ final class PathGraph {
     long advance(long mostEdges) {
       int first = head;
       int count = 0;
-      for (; count < Math.min(run.batchRows(), mostEdges) && head < tail; head++) {
+      for (long most = Math.min(run.batchRows(), mostEdges); count < most && head < tail; head++) {
         if (side.isExpanded(queue[head])) {
           offerNeighbours(queue[head]);
         } else {
@@ -249,16 +256,17 @@ final class PathGraph {
     }
 
     private void offerNeighbours(int node) {
+      int followed = 0;
       for (int edge = side.lastEdgeOf(node);
           plan.transitive() && edge != 0;
-          edge = side.previous[edge]) {
+          edge = side.previous[edge], followed++) {
         offer(side.target[edge]);
       }
-      run.spend(1);
+      run.spend(1 + followed);
     }
 
     private void offer(int node) {
-      if (!seen.get(node)) {
+      if (!seen.get(node) && !side.explored.get(node)) {
         seen.set(node);
         queue = tail < queue.length ? queue : Arrays.copyOf(queue, 2 * tail);
         queue[tail++] = node;

@@ -121,6 +121,8 @@ public sealed interface Plan {
    *     unbound unless the walk is reflexive.
    * @param stepBack the same step for rows that bind {@code to}, if a walk may also begin at its
    *     end
+   * @param merges whether nothing reads {@code start} afterwards, and it does not matter how often
+   *     a row comes. Rows that differ only in their starts are then walked for as one.
    */
   record Closure(
       int start,
@@ -131,8 +133,17 @@ public sealed interface Plan {
       boolean reflexive,
       boolean transitive,
       int[] carried,
-      @Nullable Plan stepBack)
+      @Nullable Plan stepBack,
+      boolean merges)
       implements Plan {}
+
+  /**
+   * Keeps the rows from whose start a transitive path leads to a term that a goal keeps. They bind
+   * the path's carried slots.
+   *
+   * @param goal a filter for rows that bind only the path's end and its carried slots
+   */
+  record Reaches(Closure path, Plan goal) implements Plan {}
 
   /** Runs a plan afresh for each value of a slot, with that value as a parameter. */
   record ForEach(int slot, int parameter, Plan body) implements Plan {}

@@ -49,13 +49,18 @@ public final class PlanCodec {
       case Plan.Minus(var right, var slots) -> write(out.number(9), right).ints(slots);
       case Plan.Closure closure ->
           optional(
-              write(out.number(10).number(closure.start()).number(closure.end()), closure.step())
+              write(
+                      out.number(closure.merges() ? 25 : 10)
+                          .number(closure.start())
+                          .number(closure.end()),
+                      closure.step())
                   .number(closure.from())
                   .number(closure.to())
                   .bool(closure.reflexive())
                   .bool(closure.transitive())
                   .ints(closure.carried()),
               closure.stepBack());
+      case Plan.Reaches(var path, var goal) -> write(write(out.number(26), path), goal);
       case Plan.ForEach(var slot, var parameter, var body) ->
           write(out.number(11).number(slot).number(parameter), body);
       case Plan.Group(var input, var keys, var aggregates) ->
@@ -114,17 +119,9 @@ public final class PlanCodec {
       case 7 -> new Plan.Values(in.ints(), in.list(_ -> in.list(AlgebraCodec::readOperand)));
       case 8 -> new Plan.HashJoin(child.get(), in.ints());
       case 9 -> new Plan.Minus(child.get(), in.ints());
-      case 10 ->
-          new Plan.Closure(
-              in.natural(),
-              in.natural(),
-              child.get(),
-              in.natural(),
-              in.natural(),
-              in.bool(),
-              in.bool(),
-              in.ints(),
-              in.bool() ? child.get() : null);
+      case 10 -> closure(in, child, false);
+      case 25 -> closure(in, child, true);
+      case 26 -> reaches(child.get(), child.get());
       case 11 -> new Plan.ForEach(in.natural(), in.below(MAX_PARAMETERS), child.get());
       case 12 -> new Plan.Group(child.get(), in.ints(), in.list(AlgebraCodec::readAggregate));
       case 13 ->
@@ -159,6 +156,27 @@ public final class PlanCodec {
 
       default -> throw Decoder.malformed("unknown kind of plan");
     };
+  }
+
+  private static Plan closure(Decoder in, Supplier<Plan> child, boolean merges) {
+    return new Plan.Closure(
+        in.natural(),
+        in.natural(),
+        child.get(),
+        in.natural(),
+        in.natural(),
+        in.bool(),
+        in.bool(),
+        in.ints(),
+        in.bool() ? child.get() : null,
+        merges);
+  }
+
+  private static Plan reaches(Plan path, Plan goal) {
+    if (path instanceof Plan.Closure closure && closure.transitive()) {
+      return new Plan.Reaches(closure, goal);
+    }
+    throw Decoder.malformed("a goal needs a transitive path");
   }
 
   private static Encoder optional(Encoder out, @Nullable Plan plan) {

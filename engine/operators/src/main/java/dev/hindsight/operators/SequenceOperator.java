@@ -1,5 +1,7 @@
 package dev.hindsight.operators;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.wire.DeepStacks;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -43,7 +45,7 @@ final class SequenceOperator implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    return runFrom(0, run, input, sink);
+    return new Journey(run, sink).runFrom(0, input);
   }
 
   @Override
@@ -54,42 +56,64 @@ final class SequenceOperator implements Operator {
     }
   }
 
-  private boolean runFrom(int at, Run run, Batch input, Sink sink) {
-    if (at == stages.length) {
-      return sink.accept(input);
-    }
-    if (!beginsPiece.get(at)) {
-      return runStage(at, run, input, sink);
-    }
-    boolean[] wanted = {false};
-    DeepStacks.inNewPiece(() -> wanted[0] = runStage(at, run, input, sink));
-    return wanted[0];
-  }
+  /** One input batch on its way through all stages. */
+  private final class Journey {
+    private final Run run;
+    private final Sink sink;
 
-  private boolean runStage(int at, Run run, Batch input, Sink sink) {
-    Plan.Stage stage = stages[at];
-    prefetchFollowers(at, run, input);
-    run.countInput(stage.item(), input);
-    int outer = run.enter(stage.item());
-    boolean wanted =
-        operators[at].run(
-            run,
-            input,
-            output -> {
-              run.count(stage.item(), 0, output.size());
-              run.passed(output.size());
-              long bytes = run.reserveNewColumns(input, output);
-              boolean more =
-                  runFrom(
-                      at + 1,
-                      run,
-                      stage.dead().length == 0 ? output : output.without(stage.dead()),
-                      sink);
-              run.release(bytes);
-              return more;
-            });
-    run.leave(outer);
-    return wanted;
+    Journey(Run run, Sink sink) {
+      this.run = run;
+      this.sink = sink;
+    }
+
+    boolean runFrom(int at, Batch input) {
+      if (at == stages.length) {
+        return sink.accept(input);
+      }
+      if (!beginsPiece.get(at)) {
+        return new Visit(at, input).complete();
+      }
+      boolean[] wanted = {false};
+      DeepStacks.inNewPiece(() -> wanted[0] = new Visit(at, input).complete());
+      return wanted[0];
+    }
+
+    /** One batch at one stage. */
+    private final class Visit implements Sink {
+      private final int at;
+      private final Batch input;
+
+      Visit(int at, Batch input) {
+        this.at = at;
+        this.input = input;
+      }
+
+      boolean complete() {
+        prefetchFollowers(at, run, input);
+        run.countInput(stages[at].item(), input);
+        int outer = run.enter(stages[at].item());
+        boolean wanted = operators[at].run(run, input, this);
+        run.leave(outer);
+        return wanted;
+      }
+
+      @Override
+      public boolean accept(Batch output) {
+        Plan.Stage stage = stages[at];
+        run.count(stage.item(), 0, output.size());
+        run.passed(output.size());
+        long bytes = run.reserveNewColumns(input, output);
+        boolean more =
+            runFrom(at + 1, stage.dead().length == 0 ? output : output.without(stage.dead()));
+        run.release(bytes);
+        return more;
+      }
+
+      @Override
+      public Object destination() {
+        return requireNonNullElse(sink.destination(), Journey.this);
+      }
+    }
   }
 
   private void prefetchFollowers(int at, Run run, Batch input) {

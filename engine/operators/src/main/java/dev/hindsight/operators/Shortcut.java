@@ -20,6 +20,15 @@ public enum Shortcut {
   /** The two sides of a cross product were each read once. */
   SIDE_JOIN,
 
+  /** Rows that differed only in the start of a path were walked for as one. */
+  MERGED_STARTS,
+
+  /** The strongly connected components of a path's edges told which rows it connects. */
+  STRONG_COMPONENTS,
+
+  /** A path whose end is only tested was followed back from the ends that pass. */
+  PATH_TO_GOALS,
+
   /** Groups were counted from the lengths of an index's lists. */
   OBJECT_COUNTS
 }

@@ -65,6 +65,7 @@ final class Split {
       case Plan.Exists(var pattern, _, _) -> isShareable(pattern);
       case Plan.Closure path ->
           isShareable(path.step()) && (path.stepBack() == null || isShareable(path.stepBack()));
+      case Plan.Reaches(var path, var goal) -> isShareable(path) && isShareable(goal);
       case Plan.External(Wrapper wrapper) -> isShareable(wrapper.plan());
       default -> false;
     };

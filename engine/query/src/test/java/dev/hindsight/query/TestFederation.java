@@ -105,7 +105,7 @@ public final class TestFederation implements Network, AutoCloseable {
                   Collections.nCopies(
                       shardCounts[store], List.of("s" + store + "-a", "s" + store + "-b"))));
     }
-    catalog = Catalog.of(layout);
+    catalog = Catalog.of(layout).atLevel(level());
     layout
         .shards()
         .forEach(shard -> shards.add(ShardStore.open(folder.resolve("shard-" + shard.id()))));

@@ -1,5 +1,7 @@
 package dev.hindsight.query.plan;
 
+import java.util.List;
+
 /** What is bound at some point. If {@code unit}, the input is the one empty row, once. */
 record Bound(Slots certain, Slots possible, boolean unit) {
   static final Bound NOTHING = new Bound(Slots.NONE, Slots.NONE, true);
@@ -9,6 +11,14 @@ record Bound(Slots certain, Slots possible, boolean unit) {
         certain.plus(item.variables().certain()),
         possible.plus(item.variables().possible()),
         false);
+  }
+
+  Bound after(Block block, List<Choices.Move> moves) {
+    Bound bound = this;
+    for (Choices.Move move : moves) {
+      bound = bound.after(block.item(move));
+    }
+    return bound;
   }
 
   Bound without(Slots slots) {

@@ -65,6 +65,15 @@ final class Conjunctions {
         }
         after |= item.after().has(part.moves().get(other).position()) ? 1L << other : 0;
       }
+      // A walk that comes after all else that reads its start can merge the starts.
+      Slots start = Walks.start(item, move.method()).minus(demand.live());
+      if (demand.distinct()
+          && !start.isEmpty()
+          && mentioning(items, start) >>> at == 1
+          && planned.certain().containsAll(start)) {
+        after |= mentioning(items, start) & ~(1L << at);
+        live = live.minus(start);
+      }
       // What has blocks of its own was planned for the variables that it would find bound.
       Slots mentioned = item.variables().mentioned();
       Slots needs =
@@ -85,6 +94,15 @@ final class Conjunctions {
     }
     return new Plan.Conjunction(
         members, given.toArray(), demand.live().toArray(), demand.distinct(), blindRows);
+  }
+
+  /** The items that mention any of some variables, a bit each. */
+  private static long mentioning(List<Item> items, Slots variables) {
+    long mask = 0;
+    for (int at = 0; at < items.size(); at++) {
+      mask |= items.get(at).variables().mentioned().meets(variables) ? 1L << at : 0;
+    }
+    return mask;
   }
 
   static boolean offersChoice(Block block, List<Choices.Move> moves) {

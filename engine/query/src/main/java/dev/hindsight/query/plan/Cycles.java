@@ -27,9 +27,9 @@ record Cycles(
     int done = 0;
     for (int at = 0; at < moves.size(); at = Math.max(at + 1, done)) {
       if (isLarge(moves.get(at))) {
-        Bound before = after(entry, moves.subList(0, at));
+        Bound before = entry.after(block, moves.subList(0, at));
         int end = at + cycleLength(moves.subList(at, moves.size()), before);
-        Bound start = after(entry, moves.subList(0, done));
+        Bound start = entry.after(block, moves.subList(0, done));
         if (end > at && spansShards(moves.subList(done, end), start, end - at)) {
           List<Choices.Move> cycle = moves.subList(at, end);
           parts.addAll(plain(moves.subList(done, at), start));
@@ -38,7 +38,7 @@ record Cycles(
         }
       }
     }
-    parts.addAll(plain(moves.subList(done, moves.size()), after(entry, moves.subList(0, done))));
+    parts.addAll(plain(moves.subList(done, moves.size()), entry.after(block, moves.subList(0, done))));
     return parts;
   }
 
@@ -131,13 +131,5 @@ record Cycles(
 
   private List<Part> plain(List<Choices.Move> moves, Bound entry) {
     return Part.cut(block, moves, entry, sources, PlanBuilder.Mode.FRAGMENTS);
-  }
-
-  private Bound after(Bound entry, List<Choices.Move> moves) {
-    Bound bound = entry;
-    for (Choices.Move move : moves) {
-      bound = bound.after(block.item(move));
-    }
-    return bound;
   }
 }

@@ -7,6 +7,7 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
+import dev.hindsight.core.Release;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.fragment.Fragment;
@@ -161,7 +162,10 @@ public final class PlanBuilder {
     return built;
   }
 
-  Plan stages(Block block, List<Part> given, RowDemand demand) {
+  Plan stages(Block block, List<Part> planned, RowDemand demand) {
+    List<Part> given =
+        new WalkParts(this, block, sources, shipped == null ? mode : null, choices.blindRows())
+            .recut(planned, demand);
     boolean forgets =
         demand.forgets() && shipped == null && !given.isEmpty() && given.getFirst().before().unit();
     boolean forgetsOnCopy = forgets && sources.isAllLocal();
@@ -243,6 +247,12 @@ public final class PlanBuilder {
     boolean anywhere =
         shipped == null ? counting != Counting.FOR_HISTORY : counting == Counting.FOR_ANALYSIS;
     return anywhere ? Plan.Member.anywhere(counter(item)) : counter(item);
+  }
+
+  /** Has a plan that stands for an item counted for a reader. Its rows would mislead history. */
+  Plan counted(Item item, Plan plan) {
+    int counter = unplanned(() -> counter(item));
+    return new Plan.Sequence(List.of(new Plan.Stage(plan, counter, new int[0], Integer.MAX_VALUE)));
   }
 
   private boolean isUncounted() {
@@ -371,7 +381,7 @@ public final class PlanBuilder {
             demand.distinct()
                 && !demand.live().meets(item.variables().possible().minus(bound.certain())));
       }
-      case Operation.Walk walk -> walks.plan(walk, method, bound);
+      case Operation.Walk walk -> walks.plan(walk, method, bound, demand);
       case Operation.Test(var condition) -> new Plan.Filter(noted(condition));
       case Operation.Assign(int slot, var value) -> new Plan.Bind(slot, noted(value));
       case Operation.Extension(Block right) -> new Plan.LeftJoin(block(right, many, all), slots++);
@@ -438,6 +448,11 @@ public final class PlanBuilder {
   /** Whether what is being built will run in a shard. */
   boolean isInFragment() {
     return shipped != null;
+  }
+
+  /** Whether the node that will run what is being built knows the plans of cluster level 3. */
+  boolean runsAtThirdLevel() {
+    return shipped == null || sources.catalog().level() >= Release.THIRD_LEVEL;
   }
 
   Plan exists(Plan pattern, int mark, @Nullable Boolean keep) {

@@ -7,26 +7,118 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.operators.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Plans the walk of a path's closure, and where it starts. */
+/**
+ * Plans the walk of a path's closure, and where it starts. Where repeats do not matter, a path with
+ * a {@linkplain Walks#isLoose loose} end needs only its shortest form: one step, or none.
+ */
 record WalkPlans(PlanBuilder builder) {
-  Plan plan(Operation.Walk walk, Choices.Method method, Bound bound) {
+  Plan plan(Operation.Walk walk, Choices.Method method, Bound bound, RowDemand demand) {
     Algebra.Closure path = Walks.oriented(walk, method);
-    int start = builder.freshSlot();
-    int end = builder.freshSlot();
+    boolean hasLooseEnd =
+        demand.distinct() && Walks.isLoose(walk, path.object(), bound, demand.live());
+    if (method == Choices.Method.FETCH && demand.distinct()) {
+      if (Walks.isLoose(walk, path.subject(), bound, demand.live())) {
+        return hasLooseEnd
+            ? anyStep(walk, bound)
+            : new Plan.Sequence(
+                fetch(walk, bound, path.reflexive() ? path.from() : path.to(), path.object()));
+      }
+      if (hasLooseEnd) {
+        return new Plan.Sequence(fetch(walk, bound, path.from(), path.subject()));
+      }
+    }
+    List<Plan.Stage> stages = starts(walk, method, bound);
+    if (hasLooseEnd) {
+      if (!path.reflexive()) {
+        stages.add(uncounted(new Plan.Bind(path.from(), builder.noted(path.subject()))));
+        stages.add(uncounted(step(walk, path.from(), bound, Slots.NONE), path.from(), path.to()));
+      }
+      return new Plan.Sequence(stages);
+    }
+    Slots unread = Slots.of(path.subject()).minus(demand.live()).minus(walk.graph());
+    boolean merges =
+        demand.distinct()
+            && !unread.isEmpty()
+            && !path.subject().equals(path.object())
+            && builder.runsAtThirdLevel();
+    boolean hasTwoEnds =
+        path.transitive()
+            && Walks.isBound(path.object(), bound.certain())
+            && bound.certain().containsAll(walk.graph());
+    Plan stepBack =
+        hasTwoEnds && Walks.canTurn(walk.step())
+            ? builder.unplanned(() -> step(walk, path.to(), bound, ends(path)))
+            : null;
+    Plan.Closure closure = closure(walk, path, bound, stepBack, merges);
+    stages.add(
+        uncounted(
+            new Plan.Bind(closure.start(), builder.noted(path.subject())),
+            (merges ? unread : Slots.NONE).toArray()));
+    stages.add(uncounted(new Plan.Bind(closure.end(), builder.noted(path.object()))));
+    stages.add(uncounted(closure, closure.start()));
+    stages.add(
+        uncounted(
+            path.object() instanceof Operand.Variable(int slot)
+                ? new Plan.Bind(slot, new Operand.Variable(closure.end()))
+                : new Plan.Sequence(List.of()),
+            closure.end()));
+    return new Plan.Sequence(stages);
+  }
+
+  /** Keeps the rows from which a walk leads to an end that a goal has a solution for. */
+  Plan toGoal(Operation.Walk walk, Choices.Method method, Bound bound, Plan goal) {
+    Algebra.Closure path = Walks.oriented(walk, method);
+    List<Plan.Stage> stages = starts(walk, method, bound);
+    Plan.Closure closure = closure(walk, path, bound, null, false);
+    int end = ((Operand.Variable) path.object()).slot();
+    Plan filter =
+        new Plan.Sequence(
+            List.of(
+                uncounted(new Plan.Bind(end, new Operand.Variable(closure.end()))),
+                uncounted(builder.exists(goal, builder.freshSlot(), true))));
+    stages.add(uncounted(new Plan.Bind(closure.start(), builder.noted(path.subject()))));
+    stages.add(uncounted(new Plan.Reaches(closure, filter), closure.start()));
+    return new Plan.Sequence(stages);
+  }
+
+  private Plan.Closure closure(
+      Operation.Walk walk,
+      Algebra.Closure path,
+      Bound bound,
+      @Nullable Plan stepBack,
+      boolean merges) {
+    return new Plan.Closure(
+        builder.freshSlot(),
+        builder.freshSlot(),
+        step(walk, path.from(), bound, ends(path)),
+        path.from(),
+        path.to(),
+        path.reflexive(),
+        path.transitive(),
+        walk.graph().toArray(),
+        stepBack,
+        merges);
+  }
+
+  private static Slots ends(Algebra.Closure path) {
+    return Slots.NONE.with(path.from()).with(path.to());
+  }
+
+  /** The stages after which every row binds a term that the walk may start from. */
+  private List<Plan.Stage> starts(Operation.Walk walk, Choices.Method method, Bound bound) {
+    Operand start = Walks.oriented(walk, method).subject();
     int from = walk.closure().from();
-    Operand.Variable origin = new Operand.Variable(from);
-    List<Plan.Stage> stages = new ArrayList<>();
-    Slots known = walk.graph().and(bound.certain());
-    Slots node = walk.graph().with(from);
     if (method == Choices.Method.FETCH) {
-      stages.add(uncounted(distinctJoin(walk.starts(), known, node)));
-      stages.add(
-          uncounted(new Plan.Bind(((Operand.Variable) path.subject()).slot(), origin), from));
-    } else if (walk.checks(path.subject())) {
-      stages.add(uncounted(new Plan.Bind(from, path.subject())));
+      return fetch(walk, bound, from, start);
+    }
+    List<Plan.Stage> stages = new ArrayList<>();
+    if (walk.checks(start)) {
+      Slots node = walk.graph().with(from);
+      stages.add(uncounted(new Plan.Bind(from, start)));
       Plan member =
-          known.equals(walk.graph())
+          bound.certain().containsAll(walk.graph())
               ? builder.exists(
                   builder.block(
                       walk.membership(),
@@ -34,60 +126,55 @@ record WalkPlans(PlanBuilder builder) {
                       RowDemand.all(Slots.NONE, true)),
                   builder.freshSlot(),
                   true)
-              : distinctJoin(walk.membership(), Slots.of(origin), node);
+              : distinctJoin(walk.membership(), Slots.NONE.with(from), node, false);
       stages.add(uncounted(member, from));
     }
-    stages.add(uncounted(new Plan.Bind(start, builder.noted(path.subject()))));
-    stages.add(uncounted(new Plan.Bind(end, builder.noted(path.object()))));
-    Plan step = step(walk, path.from(), known);
-    boolean hasTwoEnds =
-        path.transitive()
-            && Walks.isBound(path.object(), bound.certain())
-            && known.equals(walk.graph());
-    Plan stepBack =
-        hasTwoEnds && Walks.canTurn(walk.step())
-            ? builder.unplanned(() -> step(walk, path.to(), known))
-            : null;
+    return stages;
+  }
+
+  /** Binds an end of the path to each term that a slot has among all that a walk can begin with. */
+  private List<Plan.Stage> fetch(Operation.Walk walk, Bound bound, int slot, Operand end) {
+    Slots knownGraph = walk.graph().and(bound.certain());
+    List<Plan.Stage> stages = new ArrayList<>();
     stages.add(
-        uncounted(
-            new Plan.Closure(
-                start,
-                end,
-                step,
-                path.from(),
-                path.to(),
-                path.reflexive(),
-                path.transitive(),
-                walk.graph().toArray(),
-                stepBack),
-            start));
+        uncounted(distinctJoin(walk.starts(), knownGraph, walk.graph().with(slot), bound.unit())));
     stages.add(
-        uncounted(
-            path.object() instanceof Operand.Variable(int slot)
-                ? new Plan.Bind(slot, new Operand.Variable(end))
-                : new Plan.Sequence(List.of()),
-            end));
-    return new Plan.Sequence(stages);
+        uncounted(new Plan.Bind(((Operand.Variable) end).slot(), new Operand.Variable(slot)), slot));
+    return stages;
+  }
+
+  /** Keeps the rows if the path has any match, and binds the graphs that have one. */
+  private Plan anyStep(Operation.Walk walk, Bound bound) {
+    if (!walk.graph().isEmpty()) {
+      return distinctJoin(
+          walk.starts(), walk.graph().and(bound.certain()), walk.graph(), bound.unit());
+    }
+    Plan steps =
+        builder.block(walk.starts(), Bound.NOTHING, new RowDemand(Slots.NONE, true, 1, false));
+    return new Plan.HashJoin(new Plan.Window(steps, 0, 1), new int[0]);
   }
 
   /** The step for rows that bind one of its ends, and perhaps the graph. */
-  private Plan step(Operation.Walk walk, int given, Slots knownGraph) {
-    Slots ends = walk.graph().with(walk.closure().from()).with(walk.closure().to());
+  private Plan step(Operation.Walk walk, int given, Bound bound, Slots read) {
     return builder.block(
         walk.step(),
-        new Bound(knownGraph.with(given), walk.graph().with(given), false),
-        RowDemand.all(ends, true));
+        new Bound(walk.graph().and(bound.certain()).with(given), walk.graph().with(given), false),
+        RowDemand.all(walk.graph().plus(read), true));
   }
 
-  /** Joins the distinct values that a block gives some slots, when it is given some of them. */
-  private Plan distinctJoin(Block block, Slots given, Slots wanted) {
+  /**
+   * Joins the distinct values that a block gives some slots, when it is given some of them. For the
+   * one empty row they pass as they come, so that a reader can stop the block.
+   */
+  private Plan distinctJoin(Block block, Slots given, Slots wanted, boolean unit) {
     Plan rows =
         new Plan.Distinct(
             builder.block(
                 block, new Bound(given, given, given.isEmpty()), RowDemand.all(wanted, true)),
             wanted.toArray());
-    return given.isEmpty()
-        ? new Plan.HashJoin(rows, wanted.toArray())
-        : new Plan.Seeded(rows, given.toArray(), wanted.toArray());
+    if (!given.isEmpty()) {
+      return new Plan.Seeded(rows, given.toArray(), wanted.toArray());
+    }
+    return unit ? rows : new Plan.HashJoin(rows, wanted.toArray());
   }
 }

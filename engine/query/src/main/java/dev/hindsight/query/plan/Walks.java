@@ -40,6 +40,22 @@ final class Walks {
         : path;
   }
 
+  /** The variable that an item starts from, if it is a transitive walk. */
+  static Slots start(Item item, Choices.Method method) {
+    return item.operation() instanceof Operation.Walk walk && walk.closure().transitive()
+        ? Slots.of(oriented(walk, method).subject()).minus(walk.graph())
+        : Slots.NONE;
+  }
+
+  /** Whether one end of a walk is a variable that only that end binds, and that is not read. */
+  static boolean isLoose(Operation.Walk walk, Operand end, Bound bound, Slots live) {
+    return end instanceof Operand.Variable
+        && !walk.closure().subject().equals(walk.closure().object())
+        && !walk.graph().has(end)
+        && !bound.possible().has(end)
+        && !live.has(end);
+  }
+
   /** Whether a step is plain enough to be {@linkplain #reordered taken from its other end}. */
   static boolean canTurn(Block step) {
     return step.items().stream()

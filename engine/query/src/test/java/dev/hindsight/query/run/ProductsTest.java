@@ -36,6 +36,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Queries whose counted work must follow their inputs and answers, and not a product of them. */
 class ProductsTest {
   private static final int ITEMS = 3000;
+  private static final int PAPERS = 2000;
   private static final int WEB = 60_000;
 
   private static TestFederation oneShard;
@@ -63,6 +64,14 @@ class ProductsTest {
       quads.add(quad("n" + i, "to", iri("n" + (2 * i + 1) % WEB)));
       quads.add(quad("n" + i, "to", iri("n" + (7919 * i + 2) % WEB)));
     }
+    for (int i = 0; i < PAPERS; i++) {
+      quads.add(quad("p" + i, "in", iri("journal" + i % 4)));
+      quads.add(quad("p" + i, "cites", iri("p" + (i + 1) % PAPERS)));
+      quads.add(quad("p" + i, "cites", iri("p" + (31 * i + 7) % PAPERS)));
+      quads.add(quad("p" + i, "follows", iri("p" + (i + 1))));
+      quads.add(quad("p" + i, "follows", iri("p" + (i + 2))));
+    }
+    quads.add(quad("p" + PAPERS / 2, "mentions", iri("drug")));
     quads.add(quad("island", "to", iri("beach")));
     oneShard = new TestFederation(folder.resolve("one"), 1);
     oneShard.insert(0, quads);
@@ -130,11 +139,38 @@ class ProductsTest {
       ASK { :n0 (:to|^:to)+ :beach } => 0
       SELECT * { VALUES (?a ?b) { (:n0 :n5) (:n7 :beach) (:island :n9) } ?a :to+ ?b } => 1
       ASK { GRAPH ?g { :n0 :to+ :n5 } } => 1
+      SELECT * { VALUES ?a { :n0 :beach } FILTER EXISTS { ?s :to+ ?o } } => 2
       SELECT * { :n0 :to+ ?b } LIMIT 10 => 10
       SELECT * { VALUES ?a { :n0 :beach } FILTER EXISTS { ?a :to+ ?b FILTER(?a != ?b) } } => 1
       """)
   void aPathStopsOnceItsAnswerIsKnown(String query, int rows) {
     assertWork(query, rows, WEB);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+      SELECT DISTINCT ?b { ?a :in ?j ; :cites+ ?b } => 2000
+      SELECT DISTINCT ?a { ?a :follows+ ?b . ?b :in ?j } => 1999
+      SELECT DISTINCT ?b { ?a :follows+ ?b } => 2001
+      SELECT DISTINCT ?b { ?a :in :journal0 ; :follows ?c ; :follows* ?b } => 2002
+      SELECT ?j (COUNT(DISTINCT ?b) AS ?n) { ?a :in ?j ; :cites+ ?b } GROUP BY ?j => 4
+      SELECT DISTINCT ?j { :p0 :cites*/:follows*/:in ?j } => 4
+      SELECT DISTINCT ?b { GRAPH ?g { ?a :in :journal1 ; :cites+ ?b } } => 2000
+      SELECT DISTINCT ?a { ?a :in :journal0 ; :follows+/:mentions :drug } => 250
+      SELECT DISTINCT ?a { ?a :follows+ ?b . ?b :mentions ?m FILTER(?m != :none) } => 1000
+      SELECT * { ?a :in ?j FILTER NOT EXISTS { ?a :follows+/:mentions :drug } } => 1000
+      SELECT * { ?a :in ?j MINUS { ?a :follows*/:mentions ?m } } => 999
+      SELECT * { ?a :in ?j FILTER EXISTS { ?a :follows+ ?b FILTER(STR(?b) = 'urn:x:p9') } } => 9
+      SELECT * { ?a :cites+ ?a } => 2000
+      SELECT * { ?a :follows+ ?a } => 0
+      SELECT DISTINCT ?a { ?a :cites/:cites* ?a } => 2000
+      SELECT * { ?a :follows/:follows* ?a } => 0
+      """)
+  void aPathFromManyStartsIsWalkedOnce(String query, int rows) {
+    assertWork(query, rows, 100 * PAPERS);
   }
 
   @ParameterizedTest

@@ -37,6 +37,27 @@ record JoinPieces(Random random) {
           "%chain "
               + pick(
                   "?d %edge ?a .", "?c %edge ?a .", "?d %edge ?b .", "?d %edge ?a . ?c %edge ?a .");
+      case "%walks" ->
+          pick(
+              "?a %edge ?b . ?b %path ?c . ?c %edge ?d .",
+              "?a %edge ?b . ?b %path ?c . ?c %path ?d .",
+              "?b %edge %node . ?b %edge ?a . ?b %path ?c . ?a %edge ?d .",
+              "%node %path ?a . ?a %path ?b . ?b %edge ?c . ?c %edge ?d .",
+              "%start ?a %path ?b . ?b %edge ?c . ?c %path ?d .");
+      case "%path" ->
+          pick("%edge", "%edge", "%edge", "(%edge|%edge)", "(%edge/%edge)", "(%edge/%link*)")
+              .replace("%edge", "(%edge)")
+              .concat(pick("+", "+", "*", "*", "?"));
+      case "%goal" ->
+          pick(
+              "?x %edge %node .",
+              "?x %edge ?y . ?y %edge %node .",
+              "?x :p2 ?y FILTER(?y > 1)",
+              "?x %path ?y . ?y %edge %node .",
+              "?x %edge ?a .",
+              "FILTER(STR(?x) < STR(%node))",
+              "OPTIONAL { ?x :p2 ?y } FILTER(!BOUND(?y))",
+              "FILTER %exists { ?x %edge %node }");
       case "%start" ->
           pick(
               "VALUES ?a { %node %node %node }",

@@ -69,6 +69,37 @@ enum RewriteForm {
       "SELECT * %from { ?a :p0 ?b . ?a %edge ?c . ?c :p0 ?b }",
       "SELECT ?a (COUNT(*) AS ?n) %from { %cycle %test } GROUP BY ?a"),
 
+  PATHS_FROM_MANY(
+      Set.of(Shortcut.MERGED_STARTS),
+      "SELECT DISTINCT %var %from { %walks }",
+      "SELECT DISTINCT ?c %from { %walks }",
+      "SELECT DISTINCT ?a ?d %from { %walks %extra }",
+      "SELECT ?a (COUNT(DISTINCT ?c) AS ?n) %from { %walks } GROUP BY ?a",
+      "SELECT ?d (%aggregate AS ?n) %from { %walks } GROUP BY ?d",
+      "SELECT DISTINCT ?h ?d %from { ?h %edge ?a OPTIONAL { %walks } }",
+      "SELECT DISTINCT ?g %var %from { GRAPH ?g { %walks } }",
+      "SELECT DISTINCT %bound %from { ?a %path ?b }",
+      "SELECT DISTINCT ?g %bound %from { GRAPH ?g { ?a %path ?b } }"),
+
+  PATHS_TO_TESTS(
+      Set.of(Shortcut.PATH_TO_GOALS),
+      "SELECT DISTINCT %bound %from { ?a %edge ?b . ?b %path ?x . %goal }",
+      "SELECT DISTINCT ?g ?a %from { GRAPH ?g { ?a %edge ?b . ?b %path ?x . %goal } }",
+      "SELECT DISTINCT ?a ?c %from { %start ?a %path ?x . %goal ?a %edge ?c }",
+      "SELECT ?a ?b %from { ?a %edge ?b FILTER %exists { ?b %path ?x . %goal } }",
+      "SELECT ?a ?b %from { ?a %edge ?b MINUS { ?b %path ?x . %goal } }",
+      "SELECT ?a %from { VALUES ?a { %node %node :absent } FILTER %exists { %bound %path ?x } }",
+      "SELECT ?a ?h %from { ?a %edge ?h FILTER %exists { %walks } }"),
+
+  PATHS_BETWEEN(
+      Set.of(Shortcut.STRONG_COMPONENTS),
+      "SELECT * %from { ?a %path ?a }",
+      "SELECT * %from { ?a %edge ?b . ?b %path ?a }",
+      "SELECT * %from { ?a %edge ?b . ?c %edge %node . ?b %path ?c }",
+      "SELECT * %from { GRAPH ?g { ?a %edge/%edge ?b . ?a %path ?b } }",
+      "SELECT * %from { ?a %edge ?b . ?b %edge ?c FILTER %exists { ?c %path %bound } }",
+      "ASK %from { ?a %path ?a }"),
+
   ONE_PATTERN(
       Set.of(Shortcut.OBJECT_COUNTS),
       "SELECT ?v (COUNT(*) AS ?n) %from { ?a :p2 ?v } GROUP BY ?v",
