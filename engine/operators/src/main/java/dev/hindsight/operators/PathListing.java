@@ -48,7 +48,9 @@ final class PathListing {
     return wanted;
   }
 
-  /** While rows go to one destination, a lane keeps out of what it has given for earlier batches. */
+  /**
+   * While rows go to one destination, a lane keeps out of what it has given for earlier batches.
+   */
   private RowGroups merged(Batch input, Sink sink) {
     int[] slots =
         IntStream.range(0, input.columns().length)

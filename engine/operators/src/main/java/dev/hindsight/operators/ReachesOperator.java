@@ -27,7 +27,8 @@ final class ReachesOperator implements Operator {
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
     int width = input.columns().length;
-    Marks marks = run.local(this, () -> new Marks(new PathGraph(run, path, step, null, true, width)));
+    Marks marks =
+        run.local(this, () -> new Marks(new PathGraph(run, path, step, null, true, width)));
     PathGraph graph = marks.graph;
     run.took(Shortcut.PATH_TO_GOALS);
     long allowed = graph.plainWork(input.size());

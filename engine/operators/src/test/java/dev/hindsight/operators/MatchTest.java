@@ -53,7 +53,16 @@ class MatchTest extends OnSmallShard {
 
   private static Plan path(boolean reflexive, boolean transitive) {
     return new Plan.Closure(
-        0, 1, match("?2 next ?3"), 2, 3, reflexive, transitive, slots(), match("?2 next ?3"), false);
+        0,
+        1,
+        match("?2 next ?3"),
+        2,
+        3,
+        reflexive,
+        transitive,
+        slots(),
+        match("?2 next ?3"),
+        false);
   }
 
   @Test
@@ -76,7 +85,8 @@ class MatchTest extends OnSmallShard {
 
   @Test
   void aPathStaysInOneGraph() {
-    Plan path = new Plan.Closure(0, 1, match("?3 next ?4 ?2"), 3, 4, false, true, slots(2), null, false);
+    Plan path =
+        new Plan.Closure(0, 1, match("?3 next ?4 ?2"), 3, 4, false, true, slots(2), null, false);
     assertGives("a b h", path, "a - h, b - h");
     assertGives("a a g, a b g, a c g, a d g, a b h", path, "a");
   }

@@ -62,7 +62,13 @@ public final class Delivered implements AutoCloseable {
   /** Whether every replica surely makes the same rows, or a leading part of them in order. */
   private static boolean isFixed(Plan plan) {
     return switch (plan) {
-      case Plan.Match _, Plan.Filter _, Plan.Bind _, Plan.Values _, Plan.Closure _, Plan.Reaches _ -> true;
+      case Plan.Match _,
+          Plan.Filter _,
+          Plan.Bind _,
+          Plan.Values _,
+          Plan.Closure _,
+          Plan.Reaches _ ->
+          true;
       case Plan.Sequence(var stages) -> stages.stream().allMatch(stage -> isFixed(stage.plan()));
       case Plan.Union(var branches) -> branches.stream().allMatch(Delivered::isFixed);
       case Plan.LeftJoin join -> isFixed(join.right());

@@ -81,6 +81,26 @@ final class Cardinalities {
     return next;
   }
 
+  /** About how many terms a block can bind a variable to; infinity if no pattern tells. */
+  double domain(Block block, int slot) {
+    Operand variable = new Operand.Variable(slot);
+    double least = Double.POSITIVE_INFINITY;
+    for (Item item : block.items()) {
+      double own =
+          switch (item.operation()) {
+            case Pattern pattern when pattern.subject().equals(variable) ->
+                (double) tally(item, pattern).counts().subjects().distinct();
+            case Pattern pattern when pattern.object().equals(variable) ->
+                (double) tally(item, pattern).counts().objects().distinct();
+            case Operation.Union(var branches) ->
+                branches.stream().mapToDouble(branch -> domain(branch, slot)).sum();
+            default -> Double.POSITIVE_INFINITY;
+          };
+      least = Math.min(least, own);
+    }
+    return Math.max(1, least);
+  }
+
   /** A hash of what a step asks and, if {@code deep}, of what bound its variables. */
   long signature(Item item, Pattern pattern, RowEstimate estimate, Slots bound, boolean deep) {
     tally(item, pattern);

@@ -283,18 +283,25 @@ final class CostModel {
       starts = nested.getFirst().estimate().rows();
       perRow = starts;
     } else if (walk.checks(path.subject())) {
-      nested.add(optimizer.apply(walk.membership(), from(walk.closure().from(), starts, estimate)));
+      double checked = walk.witness() == null ? starts : Math.min(1, starts);
+      nested.add(
+          optimizer.apply(walk.membership(), from(walk.closure().from(), checked, estimate)));
     }
     double micros = nested.isEmpty() ? 0 : nested.getFirst().micros();
     PartialPlan step = optimizer.apply(walk.step(), from(path.from(), starts, estimate));
     nested.add(step);
     double branching = fanOut(step);
     double domain = step.estimate().origin(path.to()).domain();
+    // Down a hierarchy, most ends of a step are leaves, from which no further step starts.
+    double inner =
+        cardinalities.domain(walk.step(), path.from())
+            / cardinalities.domain(walk.step(), path.to());
+    double onward = branching * (inner > 0 ? Math.min(1, inner) : 1);
     double reach =
         path.transitive()
             ? Math.min(
                 Math.max(domain, WALK_LEVELS),
-                branching * (1 + branching * (1 + branching * (1 + Math.min(branching, 1)))))
+                branching * (1 + onward * (1 + onward * (1 + Math.min(onward, 1)))))
             : branching;
     micros +=
         cost(step, starts) * (path.transitive() ? WALK_LEVELS : 1)

@@ -38,7 +38,8 @@ record Cycles(
         }
       }
     }
-    parts.addAll(plain(moves.subList(done, moves.size()), entry.after(block, moves.subList(0, done))));
+    parts.addAll(
+        plain(moves.subList(done, moves.size()), entry.after(block, moves.subList(0, done))));
     return parts;
   }
 

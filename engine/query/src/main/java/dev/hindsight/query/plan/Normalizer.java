@@ -59,11 +59,17 @@ final class Normalizer {
           draft.add(
               new Pattern(subject, predicate, object, context.graph()),
               variables.join(Variables.bound(Slots.of(context.graph()))));
-      case Algebra.Closure closure -> walk(draft, closure, context);
+      case Algebra.Closure closure -> walk(draft, closure, context, NodeProofs.Proof.NONE);
       case Algebra.Join(var inputs) -> {
         Slots earlier = outside;
+        Context joined = context.knowing(variables.nodes());
+        NodeProofs proofs = new NodeProofs(inputs, analysis, context.substituted());
         for (Algebra input : bindersFirst(inputs)) {
-          flatten(draft, input, earlier, context.knowing(variables.nodes()));
+          if (input instanceof Algebra.Closure closure) {
+            walk(draft, closure, joined, proofs.of(closure));
+          } else {
+            flatten(draft, input, earlier, joined);
+          }
           earlier = earlier.plus(analysis.of(input).possible());
         }
       }
@@ -399,7 +405,8 @@ final class Normalizer {
     return new Operation.Subquery(rows, modifiers, given, seedable ? seeds : Slots.NONE);
   }
 
-  private void walk(BlockDraft draft, Algebra.Closure closure, Context context) {
+  private void walk(
+      BlockDraft draft, Algebra.Closure closure, Context context, NodeProofs.Proof proof) {
     Slots ends = Slots.NONE.with(closure.from()).with(closure.to());
     Operand from = new Operand.Variable(closure.from());
     Algebra nodes =
@@ -416,7 +423,8 @@ final class Normalizer {
     Slots graph = Slots.of(context.graph());
     // With a substituted value at one end, a walk of no steps needs no term of the graph.
     Slots outer = Slots.of(closure.subject(), closure.object());
-    Slots unchecked = outer.meets(context.substituted()) ? outer : context.nodes();
+    Slots unchecked =
+        outer.meets(context.substituted()) ? outer : context.nodes().plus(proof.nodes());
     draft.addNeeding(
         new Operation.Walk(
             closure,
@@ -424,6 +432,7 @@ final class Normalizer {
             block(closure.reflexive() ? nodes : step, apart),
             block(closure.reflexive() ? nodes : NOTHING, apart),
             unchecked,
+            proof.witness(),
             graph),
         analysis.of(closure).join(Variables.bound(graph)),
         GraphColumn.findsItsGraph(closure, context.substituted()) ? Slots.NONE : graph);

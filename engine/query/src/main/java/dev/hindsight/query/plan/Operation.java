@@ -28,10 +28,17 @@ sealed interface Operation
    * @param membership for a walk of no steps between variables: matches if {@code from} is in the
    *     graph
    * @param nodes variables that need no such check
+   * @param witness a constant that is checked in place of each start
    * @param graph the variable that holds the graph, which each step keeps to; none if it is fixed
    */
   record Walk(
-      Algebra.Closure closure, Block step, Block starts, Block membership, Slots nodes, Slots graph)
+      Algebra.Closure closure,
+      Block step,
+      Block starts,
+      Block membership,
+      Slots nodes,
+      @Nullable Operand witness,
+      Slots graph)
       implements Operation {
     boolean checks(Operand start) {
       return closure.reflexive()

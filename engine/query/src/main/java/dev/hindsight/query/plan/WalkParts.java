@@ -107,7 +107,10 @@ record WalkParts(
       goal = later.stream().filter(move -> mentioned(List.of(move)).meets(own)).toList();
     }
     Slots outer =
-        before.possible().plus(live).plus(Slots.of(walk.closure().subject(), walk.closure().object()));
+        before
+            .possible()
+            .plus(live)
+            .plus(Slots.of(walk.closure().subject(), walk.closure().object()));
     if (mentioned(goal).minus(walk.graph()).minus(Slots.of(end)).meets(outer)) {
       return List.of();
     }

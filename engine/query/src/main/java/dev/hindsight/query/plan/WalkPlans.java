@@ -1,6 +1,7 @@
 package dev.hindsight.query.plan;
 
 import static dev.hindsight.operators.Plan.Stage.uncounted;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
@@ -116,7 +117,8 @@ record WalkPlans(PlanBuilder builder) {
     List<Plan.Stage> stages = new ArrayList<>();
     if (walk.checks(start)) {
       Slots node = walk.graph().with(from);
-      stages.add(uncounted(new Plan.Bind(from, start)));
+      stages.add(
+          uncounted(new Plan.Bind(from, builder.noted(requireNonNullElse(walk.witness(), start)))));
       Plan member =
           bound.certain().containsAll(walk.graph())
               ? builder.exists(
@@ -139,7 +141,8 @@ record WalkPlans(PlanBuilder builder) {
     stages.add(
         uncounted(distinctJoin(walk.starts(), knownGraph, walk.graph().with(slot), bound.unit())));
     stages.add(
-        uncounted(new Plan.Bind(((Operand.Variable) end).slot(), new Operand.Variable(slot)), slot));
+        uncounted(
+            new Plan.Bind(((Operand.Variable) end).slot(), new Operand.Variable(slot)), slot));
     return stages;
   }
 

@@ -37,6 +37,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProductsTest {
   private static final int ITEMS = 3000;
   private static final int PAPERS = 2000;
+  private static final int CLASSES = 8420;
+  private static final int CHILDREN = 20;
   private static final int WEB = 60_000;
 
   private static TestFederation oneShard;
@@ -72,6 +74,10 @@ class ProductsTest {
       quads.add(quad("p" + i, "follows", iri("p" + (i + 2))));
     }
     quads.add(quad("p" + PAPERS / 2, "mentions", iri("drug")));
+    for (int i = 1; i <= CLASSES; i++) {
+      quads.add(quad("c" + i, "under", iri("c" + (i - 1) / CHILDREN)));
+      quads.add(quad("c" + i, "label", Term.string("class " + i)));
+    }
     quads.add(quad("island", "to", iri("beach")));
     oneShard = new TestFederation(folder.resolve("one"), 1);
     oneShard.insert(0, quads);
@@ -88,6 +94,14 @@ class ProductsTest {
     spread.flush();
     Degrees star = new Degrees(ITEMS + 1, (double) ITEMS * ITEMS + ITEMS, Map.of());
     spread.count(0, iri("link"), new Counts(2 * ITEMS, star, star));
+    // Inserts tell nothing of degrees, so far larger counts outweigh theirs.
+    long many = 100L * CLASSES;
+    Degrees unique = new Degrees(many, (double) many, Map.of());
+    Degrees parents = new Degrees(many / CHILDREN, (double) many * CHILDREN, Map.of());
+    for (TestFederation federation : List.of(oneShard, spread)) {
+      federation.count(0, iri("under"), new Counts(many, unique, parents));
+      federation.count(0, iri("label"), new Counts(many, unique, unique));
+    }
   }
 
   @AfterAll
@@ -178,6 +192,35 @@ class ProductsTest {
       delimiterString = " => ",
       textBlock =
           """
+      ?x :under+/:under+ :c1 ; :label ?l => 400
+      ?x :under*/:under* :c21 ; :label ?l => 41
+      :c1 ^:under+ ?m . ?x :under* ?m . ?x :label ?l => 820
+      """)
+  void twoPathsDownAHierarchyStartFromTheKnownNode(String pattern, int rows) {
+    assertWork("SELECT * { " + pattern + " }", rows, 3 * CLASSES);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+      :c1 ^:under* ?m . ?m :none* ?x
+      VALUES ?k { :c1 } ?m :none* ?x . ?k ^:under* ?m
+      ?k :label 'class 1' . ?k ^:under* ?m . ?m :none* ?x
+      """)
+  void pathsOfNoStepsShareOneCheckThatTheirEndsAreInTheGraph(String pattern) {
+    Query query = query(oneShard, "SELECT * { " + pattern + " }").on(oneShard.copy(Coverage.ALL));
+    int nodes = 1 + CHILDREN + CHILDREN * CHILDREN;
+    long probes = work(oneShard, query, ShapeClass.ON_COPY, nodes).probes();
+    assertTrue(probes < 2.5 * nodes, probes + " look-ups");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
       ?d :code ?a . ?x :xref ?b FILTER(?a = ?b) => 3000
       ?d :code ?a . ?x :xref ?b FILTER(sameTerm(?b, ?a) && ?d != ?x) => 3000
       ?d :code ?a . ?x :xref ?b FILTER(LCASE(?a) = LCASE(STR(?b))) => 3000
@@ -255,11 +298,16 @@ class ProductsTest {
 
   private static void assertWork(String text, int rows, long most) {
     Map<String, Long> work = new TreeMap<>();
-    work.put("in one shard", work(oneShard, query(oneShard, text), 0, rows));
-    work.put("across shards", work(spread, query(spread, text), 0, rows));
+    work.put("in one shard", sum(work(oneShard, query(oneShard, text), 0, rows)));
+    work.put("across shards", sum(work(spread, query(spread, text), 0, rows)));
     work.put(
         "on a copy",
-        work(spread, query(spread, text).on(spread.copy(Coverage.ALL)), ShapeClass.ON_COPY, rows));
+        sum(
+            work(
+                spread,
+                query(spread, text).on(spread.copy(Coverage.ALL)),
+                ShapeClass.ON_COPY,
+                rows)));
     assertTrue(work.values().stream().allMatch(each -> each <= most), work + " passes " + most);
   }
 
@@ -267,7 +315,7 @@ class ProductsTest {
     return federation.query(Queries.parse("PREFIX : <urn:x:> " + text, null));
   }
 
-  private static long work(TestFederation federation, Query query, long shapeClass, int rows) {
+  private static Work work(TestFederation federation, Query query, long shapeClass, int rows) {
     QueryBlocks blocks = QueryBlocks.of(query.shape());
     PreparedPlan plan =
         new PreparedPlan(
@@ -283,6 +331,10 @@ class ProductsTest {
                 answer)
             .work();
     assertEquals(rows, answer.all.size());
+    return work;
+  }
+
+  private static long sum(Work work) {
     return work.probes() + work.entries() + work.rows();
   }
 }

@@ -48,6 +48,8 @@ record JoinPieces(Random random) {
           pick("%edge", "%edge", "%edge", "(%edge|%edge)", "(%edge/%edge)", "(%edge/%link*)")
               .replace("%edge", "(%edge)")
               .concat(pick("+", "+", "*", "*", "?"));
+      case "%maybe" -> pick("(%edge)*", "(%edge)*", "(%edge)?");
+      case "%term" -> pick("%node", ":absent");
       case "%goal" ->
           pick(
               "?x %edge %node .",

@@ -70,7 +70,7 @@ enum RewriteForm {
       "SELECT ?a (COUNT(*) AS ?n) %from { %cycle %test } GROUP BY ?a"),
 
   PATHS_FROM_MANY(
-      Set.of(Shortcut.MERGED_STARTS),
+      Set.of(Shortcut.MERGED_STARTS, Shortcut.PATH_TO_GOALS),
       "SELECT DISTINCT %var %from { %walks }",
       "SELECT DISTINCT ?c %from { %walks }",
       "SELECT DISTINCT ?a ?d %from { %walks %extra }",
@@ -79,10 +79,7 @@ enum RewriteForm {
       "SELECT DISTINCT ?h ?d %from { ?h %edge ?a OPTIONAL { %walks } }",
       "SELECT DISTINCT ?g %var %from { GRAPH ?g { %walks } }",
       "SELECT DISTINCT %bound %from { ?a %path ?b }",
-      "SELECT DISTINCT ?g %bound %from { GRAPH ?g { ?a %path ?b } }"),
-
-  PATHS_TO_TESTS(
-      Set.of(Shortcut.PATH_TO_GOALS),
+      "SELECT DISTINCT ?g %bound %from { GRAPH ?g { ?a %path ?b } }",
       "SELECT DISTINCT %bound %from { ?a %edge ?b . ?b %path ?x . %goal }",
       "SELECT DISTINCT ?g ?a %from { GRAPH ?g { ?a %edge ?b . ?b %path ?x . %goal } }",
       "SELECT DISTINCT ?a ?c %from { %start ?a %path ?x . %goal ?a %edge ?c }",
@@ -93,6 +90,13 @@ enum RewriteForm {
 
   PATHS_BETWEEN(
       Set.of(Shortcut.STRONG_COMPONENTS),
+      "SELECT * %from { %term %maybe ?a . ?a %maybe ?b }",
+      "SELECT * %from { ?a %maybe/%maybe/%maybe %term OPTIONAL { ?a :p2 ?v } }",
+      "SELECT * %from { %term %maybe ?a . ?a %maybe %term . ?b %maybe ?a }",
+      "SELECT * %from { VALUES ?a { %term %term } ?c %maybe ?b . ?b %maybe ?a }",
+      "SELECT * %from { VALUES ?a { %term %term } ?a %maybe ?b . ?b %maybe ?c . ?c %edge ?d }",
+      "SELECT * %from { VALUES ?a { %term %term } FILTER %exists { ?a %maybe ?b . ?b %maybe ?c } }",
+      "SELECT * %from { %term (%maybe/%maybe/(%edge|%maybe))+ ?a }",
       "SELECT * %from { ?a %path ?a }",
       "SELECT * %from { ?a %edge ?b . ?b %path ?a }",
       "SELECT * %from { ?a %edge ?b . ?c %edge %node . ?b %path ?c }",
