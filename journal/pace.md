@@ -32,6 +32,37 @@ The test's command, on eight cores of a shared machine whose speed drifted. One 
 | That, and a pace that began when a query turned heavy | Steps 2.4 times slower, 6 to 12 busy processes | 11% | 3 |
 | **As kept:** the pace begins on arrival, sooner on replicas, and deadlines give the order | Steps 2.4 times slower, 6 busy processes | 5% | 0 |
 
+## Starved loops
+
+The pace was not enough. The test failed again on its usual cores, [with one late 429](bugs/short-steps-starve-beside-long-ones.md), and with seven beside another fault test and 12 busy processes. Searches that were answered took up to 8.6 s. A pace only orders the work, and there was too much of it.
+
+- **A query proved slow too late.** On a sixth of a core, its first 10 ms took 0.8 to 7 s, so it was too old to refuse. It is now weighed before it queues while its client is rationed, and a suspect shape gets no try.
+- **A loop saw too little.** It judged by its own client's queue, while the late work was on the gateway's other loop, or was its own work for other nodes. Both now count (`LateWork`), but only on a starved loop, so that elsewhere one client's flood refuses no other.
+- **Heavy queries were promised a tenth of a core** by a loop that had no more than that in all.
+
+`StarvedLoopTest` runs admission and the scheduler in virtual time, on one loop. These are the requests that ended late in 40 minutes of it, as each rule was added.
+
+| | Usual core, 12% of it | Core 2.5 times slower, 25% of it | Core 5 times slower, 50% of it |
+|---|---:|---:|---:|
+| The pace alone | 7 | 32 | 76 |
+| Late light queries shut out all | 5 | 20 | 72 |
+| Weighing before the queue | 3 | 14 | 64 |
+| No try for a suspect shape, below 60% of a core | 0 | 1 | 16 |
+
+These are the first 42 s of the test's load, on four cores with 14 busy processes. Each cell is one run. The machine's speed drifted so much that only the last step is a clear gain.
+
+| | Late 429s | Answers over 5 s |
+|---|---:|---:|
+| The rules above | 1 | 15 |
+| Equal time for shares, and a quarter of the core for heavy queries, on a busier machine | 12 | 19 |
+| Late work for other nodes counts; a request at risk shuts out light ones | 7 | 26 |
+| The client's late work on other loops counts | 0, 0 | 5, 6 |
+| The same, but a request at risk shuts out nothing | 0 | 10 |
+
+Shutting out light queries at three eighths of the `timeout` refused up to 177 of 960 look-ups beside late scans, in a traced build. So it now waits for half, and needs light work to take a third of the loop. That refused none in three runs.
+
+With a tenth of a core for each loop, a search alone takes 3.5 s, and some were still refused late before the last rules. That was not run again.
+
 ## Not chosen
 
 These were judged on paper.

@@ -96,4 +96,24 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <!-- A build that skips tests makes no test jar to depend on. -->
+    <profile>
+      <id>tests</id>
+      <activation>
+        <property>
+          <name>!maven.test.skip</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.hindsight</groupId>
+          <artifactId>hindsight-wire</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

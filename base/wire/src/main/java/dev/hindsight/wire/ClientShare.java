@@ -6,8 +6,8 @@ import java.util.PriorityQueue;
 import java.util.stream.Stream;
 
 /**
- * One client's part of one event loop. At each level of the {@link RunQueue}, shares take turns.
- * For that loop's thread.
+ * One client's part of one event loop. At each level of the {@link RunQueue}, shares get equal
+ * time. For that loop's thread.
  */
 public final class ClientShare {
   private static final Comparator<Fiber> IN_LINE =
@@ -19,10 +19,15 @@ public final class ClientShare {
   final List<PriorityQueue<Fiber>> ready =
       Stream.generate(() -> new PriorityQueue<>(1, IN_LINE)).limit(RunQueue.LINES).toList();
 
+  /** Its standing among other shares, by level. */
+  final List<FairQueue.Place> places =
+      Stream.generate(() -> new FairQueue.Place(this)).limit(RunQueue.LINES).toList();
+
   /** A bit for each level at which it has left its turn, because it is past its limit. */
   int suspended;
 
-  final Lateness lateness = new Lateness();
+  final Lateness rationOfAll = new Lateness();
+  final Lateness rationOfSlow = new Lateness();
   final LoopBacklog.Part light = new LoopBacklog.Part();
   final LoopBacklog.Part slow = new LoopBacklog.Part();
 
@@ -32,7 +37,14 @@ public final class ClientShare {
 
   /** Hears that a request has been let in. */
   public void admitted(long now) {
-    lateness.admitted(now);
+    rationOfAll.admitted(now);
+    rationOfSlow.admitted(now);
+  }
+
+  /** Hears that one of its fibers has ended, and for how long that had stood in the queue. */
+  void ended(long queuedNanos, long now) {
+    rationOfAll.ended(queuedNanos, now);
+    rationOfSlow.ended(queuedNanos, now);
   }
 
   public CpuAccount account() {

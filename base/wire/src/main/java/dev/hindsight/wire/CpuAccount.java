@@ -13,6 +13,8 @@ public class CpuAccount {
 
   final int number = ThreadLocalRandom.current().nextInt(1, 1 << 14);
 
+  final LateWork lateWork = new LateWork();
+
   private final LongAdder usedNanos = new LongAdder();
   private final AtomicLong paidUntilNanos = new AtomicLong(Time.nanos() - CREDIT_NANOS);
   private volatile double cores = Double.POSITIVE_INFINITY;

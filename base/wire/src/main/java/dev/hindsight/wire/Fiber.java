@@ -1,8 +1,5 @@
 package dev.hindsight.wire;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
-
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -89,6 +86,7 @@ public final class Fiber extends Continuation {
 
   Pace pace = Pace.NONE;
   private @Nullable Lateness lateIn;
+  private @Nullable LateWork lateFor;
 
   private boolean isLong;
   private boolean isHastened;
@@ -147,7 +145,7 @@ public final class Fiber extends Continuation {
             caller.loop,
             () -> {
               join(share);
-              requireNonNull(current()).pace = caller.pace;
+              keepPace(caller.pace);
               try {
                 return work.get();
               } finally {
@@ -183,6 +181,18 @@ public final class Fiber extends Continuation {
     }
   }
 
+  /** The calling fiber's, for another that does work which it will wait for. */
+  public static Pace pace() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.pace : Pace.NONE;
+  }
+
+  /** Gives the calling fiber the pace of one that waits for it. */
+  public static void keepPace(Pace pace) {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.pace = pace;
+    }
+  }
+
   /** Replaces the work that the calling fiber's {@link Pace} promises it in all. */
   public static void promise(long workNanos) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
@@ -190,20 +200,38 @@ public final class Fiber extends Continuation {
     }
   }
 
-  /** Keeps its share's count of late fibers. */
-  private void countIfLate(long now) {
+  /** Keeps the counts of late fibers that ration its client. */
+  private void countIfLate(RunQueue queue, long now) {
     boolean late =
         queuedNanos > LoopBacklog.TELLING_WAIT_NANOS
             && !isDone()
             && pace.isLate(usedNanos + elsewhereNanos, now);
-    if (late) {
-      boolean wasLate = lateIn != null;
-      lateIn = requireNonNullElse(lateIn, share.lateness);
-      lateIn.stepped(wasLate, now);
-    } else if (lateIn != null) {
-      lateIn.caughtUp();
-      lateIn = null;
+    if (!late) {
+      countIn(null, null, now);
+    } else if (earnedLevel() < RunQueue.SLOW) {
+      countIn(share.rationOfAll, null, now);
+    } else {
+      boolean needsAllTheLoop = pace.isAtRisk(now) && queue.isShortOfCore(now);
+      countIn(
+          needsAllTheLoop ? share.rationOfAll : share.rationOfSlow, share.account.lateWork, now);
     }
+  }
+
+  private void countIn(@Nullable Lateness ration, @Nullable LateWork work, long now) {
+    if (lateIn != null && lateIn != ration) {
+      lateIn.caughtUp();
+    }
+    if (ration != null) {
+      ration.stepped(ration == lateIn, now);
+    }
+    lateIn = ration;
+    if (lateFor != null && lateFor != work) {
+      lateFor.caughtUp();
+    }
+    if (work != null) {
+      work.stepped(work == lateFor, now);
+    }
+    lateFor = work;
   }
 
   boolean isOverdue(long now) {
@@ -514,9 +542,9 @@ public final class Fiber extends Continuation {
       queue.metered(nanos, now - fromNanos);
     }
     queue.ran(line, level, isBorrowed, fromNanos, now);
-    countIfLate(now);
+    countIfLate(queue, now);
     if (isDone()) {
-      share.lateness.ended(queuedNanos, now);
+      share.ended(queuedNanos, now);
       queue.light().learn(this, heldWhileLightNanos);
       if (earnedLevel() >= RunQueue.SLOW) {
         queue.slow().learn(this, heldNanos);

@@ -3,7 +3,7 @@ package dev.hindsight.wire;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Rations the slow work of a {@link ClientShare} that has {@linkplain Pace#isLate late} fibers,
+ * Rations the new work of a {@link ClientShare} that has {@linkplain Pace#isLate late} fibers,
  * which it would hold up.
  *
  * <p>None is let in until the late ones have ended. The ration then grows again like a TCP window:
@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class Lateness {
   /** One that takes no step for this long waits for something else, such as a slow reader. */
-  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private static final long SHORT_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

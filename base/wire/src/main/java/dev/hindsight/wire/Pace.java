@@ -55,6 +55,11 @@ public record Pace(long startNanos, long allowedNanos, long patienceNanos, long 
         || isBehind(doneNanos, ageNanos - allowedNanos / 16);
   }
 
+  /** Whether half of its time is over, so that a late fiber may not end in the rest. */
+  boolean isAtRisk(long now) {
+    return now - startNanos > allowedNanos / 2;
+  }
+
   private boolean isModest(long doneNanos) {
     return doneNanos < Math.min(MOST_MODEST_NANOS, patienceNanos / 16);
   }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.core.Time;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
-import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +21,8 @@ import java.util.stream.Stream;
  *
  * <p>A fiber sinks a level once it has computed for 1, 10 and 100 ms. Of the levels that have work,
  * each gets twice the time of the next, and one that is alone gets all of it. Within a level,
- * {@link ClientShare}s take turns. A share's eldest fiber goes first, so that few are half done,
- * but its long ones take turns.
+ * {@link ClientShare}s get equal time. A share's eldest fiber goes first, so that few are half
+ * done, but its long ones take turns.
  *
  * <p>A fiber of the first level runs at once while none waits. After a few milliseconds of those,
  * the rest queue. So a loop that is behind still reads its sockets, and its backlog is here, where
@@ -66,7 +65,10 @@ public final class RunQueue {
 
   private static final long SLICE_NANOS = 500_000;
 
-  /** A light query meets a slice under way at each of its steps. */
+  /**
+   * A light query meets a slice under way at each of its steps. A starved loop keeps its usual
+   * slices, since its light queries wait far longer for the core, and each turn costs time.
+   */
   private static final long CROWDED_SLICE_NANOS = 150_000;
 
   private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -80,6 +82,9 @@ public final class RunQueue {
 
   /** With more light work than this, a loop has no core to lend. */
   private static final double MOST_IDLE_LOAD = 0.2;
+
+  /** Refusing light work helps late fibers only where it takes more of the loop than this. */
+  private static final double RATIONED_LOAD = 1.0 / 3;
 
   private static final int MOST_GUESTS = 1024;
 
@@ -97,8 +102,7 @@ public final class RunQueue {
   private final LongPredicate contended;
   private final Runnable drain = this::drain;
 
-  private final List<ArrayDeque<ClientShare>> turns =
-      Stream.generate(ArrayDeque<ClientShare>::new).limit(LINES).toList();
+  private final List<FairQueue> turns = Stream.generate(FairQueue::new).limit(LINES).toList();
 
   /** The time that each level has had, times two to the level. The lowest goes next. */
   private final long[] virtualNanos = new long[LINES];
@@ -183,15 +187,46 @@ public final class RunQueue {
   }
 
   /**
-   * Whether a share has used up its {@linkplain Lateness ration}. That counts only where light work
-   * takes much of the loop, or cores are short: elsewhere its late fibers would gain nothing.
+   * Whether a share should bring no more work at all just now. Once its light fibers are late, a
+   * newcomer would be too old to refuse by the time that it proved slow. And on a starved loop, a
+   * slow fiber that is {@linkplain Pace#isAtRisk at risk} needs the time that light ones would
+   * take.
    */
-  public boolean isBehind(ClientShare share, long now) {
-    if (share.lateness.hasRoom(now)) {
+  public boolean isBehindWithAll(ClientShare share, long now) {
+    if (share.rationOfAll.hasRoom(now)) {
       return false;
     }
     judge(now);
-    return lightLoad > MOST_IDLE_LOAD || coreShare(now) < 0.5;
+    return lightLoad > RATIONED_LOAD;
+  }
+
+  /** Whether a share should bring no more slow work just now. */
+  public boolean isBehindWithSlow(ClientShare share, long now) {
+    return !(share.rationOfSlow.hasRoom(now) && share.rationOfAll.hasRoom(now)) && isBusy(now);
+  }
+
+  /**
+   * Whether the loop is short of its core while slow work is late: a client's on any loop, or that
+   * which this one does for other nodes. All of that work competes for the same few cores, and
+   * little of it shows in the client's queue here.
+   */
+  public boolean isStarvedFor(CpuAccount client, long now) {
+    return isShortOfCore(now)
+        && (client.lateWork.anyAtWork(now) || common.account.lateWork.anyAtWork(now));
+  }
+
+  /**
+   * Whether light work takes much of the loop, or cores are short. Elsewhere late fibers would gain
+   * nothing by a {@linkplain Lateness ration}.
+   */
+  private boolean isBusy(long now) {
+    judge(now);
+    return lightLoad > MOST_IDLE_LOAD || isShortOfCore(now);
+  }
+
+  /** Whether the loop has lately had a core for less than half of the time that it wanted one. */
+  public boolean isShortOfCore(long now) {
+    return coreShare(now) < 0.5;
   }
 
   /** The one that a fiber counts in, unless it is long. */
@@ -203,6 +238,15 @@ public final class RunQueue {
   public double longShare(long now) {
     judge(now);
     return Math.max(LEAST_LONG_SHARE, coreShare(now) * Math.min(longShare, 1 - lightLoad));
+  }
+
+  /**
+   * The part of a core that admission may count on for long fibers. That is less than {@link
+   * #longShare} on a starved loop, where overdue fibers of other nodes take their part too.
+   */
+  public double safeLongShare(long now) {
+    double ofCore = coreShare(now);
+    return isShortOfCore(now) ? Math.min(longShare(now), ofCore / 4) : longShare(now);
   }
 
   private double coreShare(long now) {
@@ -228,7 +272,9 @@ public final class RunQueue {
   }
 
   long sliceNanos(int level, long now) {
-    return level >= SLOW && hasLightWork(now) ? CROWDED_SLICE_NANOS : SLICE_NANOS;
+    return level >= SLOW && hasLightWork(now) && !isShortOfCore(now)
+        ? CROWDED_SLICE_NANOS
+        : SLICE_NANOS;
   }
 
   /**
@@ -270,19 +316,17 @@ public final class RunQueue {
     if (fiber.earnedLevel() < LONG) {
       backlogOf(fiber).add(fiber);
     }
-    PriorityQueue<Fiber> line = share.ready.get(level);
-    line.add(fiber);
-    if (line.size() == 1) {
-      giveTurn(share, level);
-    }
+    share.ready.get(level).add(fiber);
+    wakeLine(level).activate(share.places.get(level));
     drainSoon();
   }
 
-  private void giveTurn(ClientShare share, int level) {
+  /** Gives a line that is about to get work. */
+  private FairQueue wakeLine(int level) {
     if (turns.get(level).isEmpty()) {
       virtualNanos[level] = Math.max(virtualNanos[level], virtualNow);
     }
-    turns.get(level).add(share);
+    return turns.get(level);
   }
 
   /** Hears of a step, in its turn or out of it, by a fiber of some level in some line. */
@@ -407,7 +451,8 @@ public final class RunQueue {
   }
 
   private void runNext(int level) {
-    ClientShare share = turns.get(level).remove();
+    FairQueue.Place place = turns.get(level).next();
+    ClientShare share = place.share;
     long debtNanos =
         share.account.cores() < Double.POSITIVE_INFINITY
             ? share.account.debtNanos(Time.nanos())
@@ -419,10 +464,12 @@ public final class RunQueue {
     virtualNow = Math.max(virtualNow, virtualNanos[level]);
     PriorityQueue<Fiber> line = share.ready.get(level);
     Fiber fiber = line.remove();
-    if (!line.isEmpty()) {
-      turns.get(level).add(share);
+    long usedBefore = fiber.usedNanos;
+    try {
+      fiber.stepInTurn(level);
+    } finally {
+      turns.get(level).endTurn(place, fiber.usedNanos - usedBefore, !line.isEmpty());
     }
-    fiber.stepInTurn(level);
     starved |=
         (level < SLOW || level == OVERDUE)
             && fiber.queuedNanos > LoopBacklog.TELLING_WAIT_NANOS
@@ -439,7 +486,7 @@ public final class RunQueue {
   private void resume(ClientShare share) {
     for (int level = 0; level < LINES; level++) {
       if ((share.suspended >>> level & 1) != 0) {
-        giveTurn(share, level);
+        wakeLine(level).rejoin(share.places.get(level));
       }
     }
     share.suspended = 0;

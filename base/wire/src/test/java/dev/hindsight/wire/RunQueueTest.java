@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -69,6 +70,31 @@ class RunQueueTest {
         });
     awaitCount(one, 200);
     assertTrue(many.get() <= 200 + 2 * 50, many + " slices");
+  }
+
+  @Test
+  void aClientWithShortStepsGetsAsMuchTimeAsAnotherWithLongOnes() {
+    CpuAccount brisk = new CpuAccount();
+    CpuAccount slow = new CpuAccount();
+    BiFunction<CpuAccount, Long, CompletableFuture<Boolean>> compute =
+        (account, stepNanos) ->
+            Fiber.start(
+                own,
+                () -> {
+                  Fiber.join(new ClientShare(account));
+                  while (brisk.usedNanos() < 100 * MILLI) {
+                    Fiber.becomeLong();
+                    own.compute(stepNanos);
+                  }
+                  return true;
+                });
+    Supplier<Boolean> both =
+        () -> {
+          CompletableFuture<Boolean> other = compute.apply(slow, 5 * MILLI);
+          return Fiber.await(compute.apply(brisk, MILLI / 10)) && Fiber.await(other);
+        };
+    Fiber.start(own, both).join();
+    assertEquals(100 * MILLI, (double) slow.usedNanos(), 15 * MILLI);
   }
 
   @Test

@@ -25,12 +25,17 @@ public final class VirtualLoop extends SingleThreadEventLoop implements AutoClos
   private final Semaphore wakeUps = new Semaphore(0);
 
   public VirtualLoop() {
+    this(false);
+  }
+
+  /** {@code contended} is whether its host has no idle core, so that long fibers rest. */
+  public VirtualLoop(boolean contended) {
     time = new VirtualTime(); // Netty's constructor already asks for the ticker.
     super(null, new DefaultThreadFactory("virtual", true), false);
     submit(
             () -> {
               Time.use(time);
-              return RunQueue.start(this, _ -> false);
+              return RunQueue.start(this, _ -> contended);
             })
         .syncUninterruptibly();
   }

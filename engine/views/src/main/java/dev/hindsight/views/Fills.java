@@ -10,6 +10,7 @@ import dev.hindsight.query.cache.SharedWork;
 import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.CpuAccount;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Pace;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.HashMap;
 import java.util.List;
@@ -197,12 +198,14 @@ final class Fills {
   }
 
   /**
-   * Fills partitions for no request, if few others are, at the cost of the caller's client. A fill
-   * that takes longer than its queries wait would otherwise begin again and again, and never end.
+   * Fills partitions for no request, if few others are, at the cost of the caller's client and at
+   * its pace. A fill that takes longer than its queries wait would otherwise begin again and again,
+   * and never end.
    */
   private void fillLate(List<List<Term>> keys, Term[] parameters) {
     EventExecutor loop = Fiber.currentLoop();
     CpuAccount client = Fiber.account();
+    Pace pace = Fiber.pace();
     List<Term> missing = partitions.firstMissing(keys);
     if (loop == null || missing == null || isResting(missing)) {
       return;
@@ -219,6 +222,7 @@ final class Fills {
             loop,
             () -> {
               Fiber.join(new ClientShare(client));
+              Fiber.keepPace(pace);
               try (lead;
                   haste;
                   Growth growth = new Growth(context)) {

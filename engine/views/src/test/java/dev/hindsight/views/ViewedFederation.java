@@ -26,6 +26,7 @@ import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Pace;
 import dev.hindsight.writer.protocol.ShardBatch;
 import dev.hindsight.writer.protocol.WritePart;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Two stores with views in front, which keep whatever has run once. */
 final class ViewedFederation implements AutoCloseable {
@@ -48,6 +50,9 @@ final class ViewedFederation implements AutoCloseable {
   /** What each look at an older version is charged. Upkeep takes such looks; a plain run none. */
   volatile long olderVersionNanos;
 
+  /** The pace of the fiber that last read the copy. */
+  volatile @Nullable Pace readerPace;
+
   private final QueryEngine engine;
   private final ServingCopy copy;
   private Collection<Quad> carried = List.of();
@@ -61,6 +66,7 @@ final class ViewedFederation implements AutoCloseable {
 
     copy =
         at -> {
+          readerPace = Fiber.pace();
           if (at.version() >= stores.catalog().version()) {
             return whole.at(at);
           }

@@ -506,6 +506,20 @@ final class ViewsTest {
   }
 
   @Test
+  void aFillInTheBackgroundKeepsThePaceOfTheQueryThatWaitsForIt() {
+    insert(quad(0, "r", "drug", iri("d")));
+    federation.ask(COUNT);
+    Supplier<Boolean> waits =
+        () -> {
+          Fiber.endWithin(TimeUnit.MINUTES.toNanos(1));
+          federation.views.awaitOthers(query(COUNT));
+          return federation.views.awaitOthers(query(COUNT))
+              && Fiber.pace().equals(federation.readerPace);
+        };
+    assertTrue(as(new CpuAccount(), waits).join());
+  }
+
+  @Test
   void queriesThatAreAllRefusedGetTheirPartitionAtTheirClientsCost() {
     insert(quad(0, "r", "drug", iri("d")));
     federation.ask(COUNT);

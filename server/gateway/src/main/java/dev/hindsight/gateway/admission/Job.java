@@ -101,9 +101,12 @@ public abstract class Job implements Congestion, AutoCloseable {
     kind = as;
     resources.count(as, false, 1);
     placed.run();
-    setWaiting(true);
-    Fiber.queueUp();
-    setWaiting(false);
+    // A query that is likely to be refused if it is slow must be weighed while it is young.
+    if (!isRationed()) {
+      setWaiting(true);
+      Fiber.queueUp();
+      setWaiting(false);
+    }
   }
 
   private ClientShare shareOf(Kind of) {
@@ -264,9 +267,16 @@ public abstract class Job implements Congestion, AutoCloseable {
   final void judgeAsSlow() {
     boolean first = !judgedAsSlow;
     judgedAsSlow = true;
-    if (first && kind != null && !resources.hasOneInHand() && isRefusable() && !isAnswering()) {
+    if (first && kind != null && isRefusable() && !isAnswering()) {
       try {
-        resources.judgeSlow(shareOf(kind), leftNanos(), Time.nanos());
+        boolean alone = resources.hasOneInHand();
+        // Once it has asked a store, what is late for other nodes may be its own work.
+        if (isQuery() && !(alone && stores != null)) {
+          resources.judgeStarved(clientQueues.client(), Time.nanos());
+        }
+        if (!alone) {
+          resources.judgeSlow(shareOf(kind), leftNanos(), Time.nanos());
+        }
       } catch (Refusal refusal) {
         throw admission.snapshots().explain(refusal);
       }
@@ -278,11 +288,26 @@ public abstract class Job implements Congestion, AutoCloseable {
    * after its snapshot it may be too old for a quick refusal.
    */
   public final boolean hasSlowBacklog() {
-    return RunQueue.of(resources.loop).slow().count() > 0 || resources.heavy.waiting() > 0;
+    return RunQueue.of(resources.loop).slow().count() > 0
+        || resources.heavy.waiting() > 0
+        || isRationed();
+  }
+
+  /** Whether it is a query whose client may bring only light ones just now. */
+  final boolean isRationed() {
+    RunQueue queue = RunQueue.of(resources.loop);
+    long now = Time.nanos();
+    return isQuery()
+        && (queue.isBehindWithSlow(clientQueues.queries(), now)
+            || queue.isStarvedFor(clientQueues.client(), now));
+  }
+
+  private boolean isQuery() {
+    return kind == Kind.LIGHT || kind == Kind.FORWARDED;
   }
 
   final void countAsHeavy() {
-    if (kind == Kind.LIGHT || kind == Kind.FORWARDED) {
+    if (kind != null && isQuery()) {
       resources.count(kind, false, -1);
       kind = Kind.HEAVY;
       resources.count(kind, false, 1);

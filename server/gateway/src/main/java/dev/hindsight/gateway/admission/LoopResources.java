@@ -82,12 +82,24 @@ final class LoopResources {
 
   /** Refuses a request that would wait too long for the loop's light work and its snapshot. */
   void judge(ClientShare share, long snapshotNanos, long leftNanos, long now) {
-    cpu.judge(outlook(RunQueue.of(loop).light(), share, snapshotNanos, now), false, leftNanos, now);
+    RunQueue queue = RunQueue.of(loop);
+    cpu.judge(
+        outlook(queue.light(), share, snapshotNanos, now),
+        queue.isBehindWithAll(share, now),
+        leftNanos,
+        now);
   }
 
   /** The same for one that was read too late for a quick refusal. */
   void judgeOld(ClientShare share, long leftNanos, long now) {
     cpu.judgeOld(outlook(RunQueue.of(loop).light(), share, 0, now), leftNanos);
+  }
+
+  /** Refuses a query that is not light, if slow work is late on a starved machine. */
+  void judgeStarved(Client client, long now) {
+    if (RunQueue.of(loop).isStarvedFor(client, now)) {
+      throw slow.refusal;
+    }
   }
 
   /** Refuses a request that is not light, and would wait too long behind others that are not. */
@@ -99,7 +111,7 @@ final class LoopResources {
             > Admission.WAIT_SHARE * (double) Math.max(0, leftNanos);
     slow.judge(
         outlook(backlog, share, 0, now),
-        starved || RunQueue.of(loop).isBehind(share, now),
+        starved || RunQueue.of(loop).isBehindWithSlow(share, now),
         leftNanos,
         now);
   }

@@ -49,7 +49,10 @@ public final class QueryRuns {
     timing = own;
     reportedNanos = 0;
     resumePace();
-    if (own.meter.isSlow()) {
+    if (RunQueue.of(resources.loop).isShortOfCore(Time.nanos())) {
+      own.meter.skipTry();
+    }
+    if (own.meter.isSlow() || (!own.meter.isKnownQuick() && job.isRationed())) {
       job.judgeAsSlow();
     }
     return own.meter.isHeavy() && heavy == null && becomeHeavy(own, true);
@@ -148,7 +151,9 @@ public final class QueryRuns {
   private boolean becomeHeavy(Timing own, boolean mayWait) {
     long workNanos = own.meter.leftNanos(own.usedNanos());
     long leftNanos = job.leftNanos();
-    double speed = resources.hasOneInHand() ? Math.min(1, job.cores()) : heavySpeed();
+    double ofCore =
+        resources.hasOneInHand() ? 1 : RunQueue.of(resources.loop).safeLongShare(Time.nanos());
+    double speed = Math.min(job.cores(), ofCore);
     Permit permit;
     try {
       permit =

@@ -83,6 +83,15 @@ final class ShapeCosts {
       return heavy;
     }
 
+    /** Makes a suspect query heavy at once, since after a try it would be too old to refuse. */
+    void skipTry() {
+      heavy |= !knownQuick && isSuspect();
+    }
+
+    boolean isKnownQuick() {
+      return knownQuick;
+    }
+
     /** Whether it is expected to outlast the loop's light levels. */
     boolean isSlow() {
       return heavy

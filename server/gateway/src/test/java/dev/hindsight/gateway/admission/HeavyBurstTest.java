@@ -117,6 +117,7 @@ class HeavyBurstTest {
         () -> {
           Fiber.join(share);
           Fiber.endWithin(2 * TIMEOUT_NANOS);
+          Fiber.charge(RunQueue.LONG_NANOS / 2);
           while (!done.get()) {
             LockSupport.parkNanos(10_000_000);
             Fiber.maybeYield();

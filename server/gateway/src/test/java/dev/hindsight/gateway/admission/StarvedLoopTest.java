@@ -1,0 +1,199 @@
+package dev.hindsight.gateway.admission;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Refusal;
+import dev.hindsight.core.Time;
+import dev.hindsight.gateway.admission.Admission.Kind;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.VirtualLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * One client sends a mix of queries to a new loop, in virtual time. The loop's core may be slow,
+ * and may be shared with other processes. Nothing predicts what a query needs.
+ */
+class StarvedLoopTest {
+  private static final long MILLI = 1_000_000;
+  private static final long SECOND = 1000 * MILLI;
+  private static final long TIMEOUT = 10 * SECOND;
+  private static final long DURATION = 60 * SECOND;
+  private static final int SEEDS = 40;
+
+  /** A kind of query, with its CPU time on a usual core, and the steps that it takes that in. */
+  private enum Shape {
+    LOOK_UP(10, 2 * MILLI, 4),
+    PANEL(0.5, 60 * MILLI, 120),
+    SEARCH(0.3, 350 * MILLI, 50);
+
+    final double perSecond;
+    final long workNanos;
+    final int steps;
+
+    Shape(double perSecond, long workNanos, int steps) {
+      this.perSecond = perSecond;
+      this.workNanos = workNanos;
+      this.steps = steps;
+    }
+  }
+
+  private record Outcome(Shape shape, boolean answered, long nanos) {
+    /** A gateway gives up a request that has waited for seven eighths of its time. */
+    boolean isLate() {
+      return nanos > (answered ? TIMEOUT / 8 * 7 : SECOND);
+    }
+  }
+
+  private record Host(VirtualLoop loop, double speed, double coreShare) {
+    void compute(long usualNanos) {
+      double nanos = (double) usualNanos / speed;
+      loop.compute((long) nanos);
+      loop.stall((long) (nanos / coreShare - nanos));
+    }
+  }
+
+  /** Goes through admission as a gateway's query does. */
+  private static final class Request extends Job {
+    private final Host host;
+    private final Shape shape;
+    private final long arrivalNanos;
+
+    Request(Admission admission, Host host, Shape shape, long arrivalNanos) {
+      super(admission, host.loop, "a", () -> "a", Double.POSITIVE_INFINITY);
+      this.host = host;
+      this.shape = shape;
+      this.arrivalNanos = arrivalNanos;
+    }
+
+    Outcome answer() {
+      boolean answered = false;
+      try {
+        enter(Kind.LIGHT, () -> {});
+        host.compute(MILLI / 2);
+        boolean early = hasSlowBacklog();
+        if (!early) {
+          awaitSnapshot();
+        }
+        runs().weigh(shape.name(), 0);
+        if (early) {
+          awaitSnapshot();
+        }
+        for (int step = 0; step < shape.steps; step++) {
+          host.compute(shape.workNanos / shape.steps);
+          worked(0);
+          Fiber.maybeYield();
+        }
+        runs().ran(true);
+        answered = true;
+      } catch (Refusal _) {
+        // The outcome says so.
+      } finally {
+        close();
+      }
+      return new Outcome(shape, answered, Time.nanos() - arrivalNanos);
+    }
+
+    private void awaitSnapshot() {
+      CompletableFuture<Boolean> snapshot = new CompletableFuture<>();
+      long nanos = (long) (5 * MILLI / host.speed / host.coreShare);
+      var _ = host.loop.schedule(() -> snapshot.complete(true), nanos, TimeUnit.NANOSECONDS);
+      waitForOthers(() -> await(Fiber.soon(snapshot)));
+    }
+
+    @Override
+    public boolean mayRefuse() {
+      return Time.nanos() - arrivalNanos <= Admission.REFUSABLE_NANOS;
+    }
+
+    @Override
+    protected boolean isRefusable() {
+      return mayRefuse();
+    }
+
+    @Override
+    protected long leftNanos() {
+      return arrivalNanos + TIMEOUT - Time.nanos();
+    }
+
+    @Override
+    protected void await(CompletableFuture<?> permit) {
+      Fiber.await(permit);
+    }
+
+    @Override
+    protected void stop(HindsightException refusal) {}
+
+    @Override
+    protected boolean isAnswering() {
+      return false;
+    }
+  }
+
+  private static List<Outcome> offer(Host host, Random random) {
+    Admission admission = new Admission(host.loop, _ -> CompletableFuture.completedFuture(false));
+    List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
+    for (Shape shape : Shape.values()) {
+      for (long at = 0; at < DURATION; ) {
+        at += (long) (random.nextExponential() * SECOND / shape.perSecond);
+        long arrivalNanos = Time.nanos() + at;
+        outcomes.add(
+            Fiber.start(
+                host.loop,
+                () -> {
+                  var _ =
+                      Fiber.promptly(
+                          () -> {
+                            Fiber.sleepNanos(arrivalNanos - Time.nanos());
+                            return true;
+                          });
+                  return Fiber.await(
+                      Fiber.start(
+                          host.loop,
+                          () -> new Request(admission, host, shape, arrivalNanos).answer()));
+                }));
+      }
+    }
+    return outcomes.stream().map(Fiber::await).toList();
+  }
+
+  private static double answeredShare(List<Outcome> outcomes, Shape shape) {
+    return outcomes.stream()
+        .filter(outcome -> outcome.shape == shape)
+        .mapToInt(outcome -> outcome.answered ? 1 : 0)
+        .average()
+        .orElseThrow();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 1, 0.95",
+    "1, 0.4, 0.99, 0.7",
+    "1, 0.12, 0.6, 0.2",
+    "0.4, 1, 0.99, 0.5",
+    "0.4, 0.4, 0.85, 0.2",
+    "0.2, 1, 0.85, 0.3"
+  })
+  void aQueryIsRefusedAtOnceOrAnsweredInTime(
+      double speed, double coreShare, double leastLookUps, double leastSearches) {
+    List<Outcome> outcomes = new ArrayList<>();
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Random random = new Random(seed);
+      try (VirtualLoop loop = new VirtualLoop(true)) {
+        outcomes.addAll(
+            Fiber.start(loop, () -> offer(new Host(loop, speed, coreShare), random)).join());
+      }
+    }
+    assertEquals(List.of(), outcomes.stream().filter(Outcome::isLate).toList());
+    double lookUps = answeredShare(outcomes, Shape.LOOK_UP);
+    double searches = answeredShare(outcomes, Shape.SEARCH);
+    assertTrue(lookUps >= leastLookUps && searches >= leastSearches, lookUps + ", " + searches);
+  }
+}
