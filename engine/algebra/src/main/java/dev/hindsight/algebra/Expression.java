@@ -13,13 +13,8 @@ public sealed interface Expression permits Operand, Expression.Call, Expression.
 
   /** Whether equal rows give equal values throughout one query. It does not look into EXISTS. */
   default boolean isDeterministic() {
-    if (!(this instanceof Call(String function, List<Expression> arguments))) {
-      return true;
-    }
-    return switch (function) {
-      case "rand", "uuid", "struuid", "bnode" -> false;
-      default -> arguments.stream().allMatch(Expression::isDeterministic);
-    };
+    return !(this instanceof Call call)
+        || (!call.draws() && call.arguments.stream().allMatch(Expression::isDeterministic));
   }
 
   /** Whether it has one value in all rows of a query. */
@@ -51,7 +46,15 @@ public sealed interface Expression permits Operand, Expression.Call, Expression.
    * @param function an operator's symbol ({@code &&}, {@code !}, {@code <=}), a built-in's
    *     lower-case name ({@code regex}, {@code in}, {@code notin}, {@code bound}), or an IRI
    */
-  record Call(String function, List<Expression> arguments) implements Expression {}
+  record Call(String function, List<Expression> arguments) implements Expression {
+    /** Whether the function itself gives another value each time, whatever its arguments do. */
+    public boolean draws() {
+      return switch (function) {
+        case "rand", "uuid", "struuid", "bnode" -> true;
+        default -> false;
+      };
+    }
+  }
 
   /** The optimizer turns this into a variable, so the evaluator never sees it. */
   record Exists(Algebra pattern) implements Expression {}

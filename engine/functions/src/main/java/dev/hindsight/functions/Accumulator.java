@@ -15,7 +15,7 @@ public interface Accumulator {
 
   /** Compiles an aggregate. The supplier is shared; each run takes its own accumulator from it. */
   static Supplier<Accumulator> compile(Aggregate aggregate) {
-    List<Formula> arguments = aggregate.arguments().stream().map(Formulas::compile).toList();
+    List<Formula> arguments = aggregate.arguments().stream().map(Formulas::memoized).toList();
 
     return () -> {
       Accumulator all =
@@ -36,7 +36,7 @@ public interface Accumulator {
     return switch (kind) {
       case SUM, AVG ->
           new SumAccumulator(
-              RememberedScalars.orElse(argument, aggregate.arguments().getFirst()),
+              argument,
               folds,
               kind == Aggregate.Kind.AVG);
       case MIN, MAX, SAMPLE ->

@@ -20,7 +20,7 @@ record Comparison(Formula left, Formula right, int outcomes, Formula general)
   /** Fixed operands go to the right. */
   static Comparison of(Formula[] in, int outcomes, Formula general) {
     int mirrored = (outcomes & EQUAL) | (outcomes & LESS) << 2 | (outcomes & GREATER) >> 2;
-    return in[0] instanceof Fixed
+    return in[0].isSameInAllRows()
         ? new Comparison(in[1], in[0], mirrored, general)
         : new Comparison(in[0], in[1], outcomes, general);
   }
@@ -46,42 +46,72 @@ record Comparison(Formula left, Formula right, int outcomes, Formula general)
 
   /** IRIs have no order, and tagged strings only within a language. */
   private boolean takes(long scalar) {
-    return (Scalar.type(scalar) == Scalar.IRI || Scalar.type(scalar) == Scalar.TAGGED)
+    return Scalar.type(scalar) >= Scalar.TAGGED && Scalar.type(scalar) <= Scalar.IRI
         ? (outcomes == EQUAL || outcomes == (LESS | GREATER))
         : scalar != Scalar.NONE;
   }
 
   @Override
   public int keep(Row row, int[] rows, int count) {
-    int[] ids =
-        left instanceof Column(int slot) && right instanceof Fixed ? row.column(slot) : null;
-    long fixed = ids == null ? Scalar.NONE : right.scalar(row);
-    if (ids == null || !takes(fixed)) {
+    long fixed = count > 0 && right.isSameInAllRows() ? right.scalar(row) : Scalar.NONE;
+    if (right.isSameInAllRows() && !takes(fixed)) {
       return Condition.super.keep(row, rows, count);
     }
-    long[] scalars = row.scalars(ids, rows, 0, count);
+    long[] firsts = row.operand(true, count);
+    left.scalars(row, rows, 0, count, firsts);
+    row.rewind(count);
+    return fixed == Scalar.NONE
+        ? keepPairs(row, rows, count, firsts)
+        : keepAgainst(fixed, row, rows, count, firsts);
+  }
+
+  private int keepAgainst(long fixed, Row row, int[] rows, int count, long[] firsts) {
     int kept = 0;
     for (int at = 0; at < count; ) {
       // Values of one form are compared as they are, with no division.
-      long bound = Scalar.inFormOf(scalars[at], fixed);
+      long bound = Scalar.inFormOf(firsts[at], fixed);
       for (;
-          bound != Scalar.NONE && at < count && Scalar.form(scalars[at]) == Scalar.form(bound);
+          bound != Scalar.NONE && at < count && Scalar.form(firsts[at]) == Scalar.form(bound);
           at++) {
         rows[kept] = rows[at];
-        kept += outcomes >>> (1 + Long.signum(scalars[at] - bound)) & 1;
+        kept += holdsInOneForm(firsts[at], bound);
       }
       if (bound == Scalar.NONE) {
-        int index = rows[at];
-        row.moveTo(at, index);
-        int outcome = outcome(scalars[at++], fixed);
-        boolean holds =
-            outcome == UNDECIDED
-                ? Boolean.TRUE.equals(general.truth(row))
-                : (outcome & outcomes) != 0;
-        rows[kept] = index;
-        kept += holds ? 1 : 0;
+        rows[kept] = rows[at];
+        kept += holdsAt(row, at, rows[at], firsts[at], fixed);
+        at++;
       }
     }
     return kept;
+  }
+
+  private int keepPairs(Row row, int[] rows, int count, long[] firsts) {
+    long[] seconds = row.operand(false, count);
+    right.scalars(row, rows, 0, count, seconds);
+    row.rewind(count);
+    int kept = 0;
+    for (int at = 0; at < count; at++) {
+      long first = firsts[at];
+      rows[kept] = rows[at];
+      kept +=
+          Scalar.form(first) == Scalar.form(seconds[at]) && takes(first)
+              ? holdsInOneForm(first, seconds[at])
+              : holdsAt(row, at, rows[at], first, seconds[at]);
+    }
+    return kept;
+  }
+
+  /** Gives 1 if it holds of two scalars of one type and scale, and otherwise 0. */
+  private int holdsInOneForm(long first, long second) {
+    return outcomes >>> (1 + Long.signum(first - second)) & 1;
+  }
+
+  /** Gives 1 if it holds in a row whose operands have any scalars, and otherwise 0. */
+  private int holdsAt(Row row, int place, int index, long first, long second) {
+    row.moveTo(place, index);
+    int outcome = takes(first) ? outcome(first, second) : UNDECIDED;
+    boolean holds =
+        outcome == UNDECIDED ? Boolean.TRUE.equals(general.truth(row)) : (outcome & outcomes) != 0;
+    return holds ? 1 : 0;
   }
 }

@@ -1,4 +1,6 @@
 package dev.hindsight.functions;
+import dev.hindsight.core.Slice;
+import java.time.LocalDate;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -45,10 +47,40 @@ record DateTimeValue(DateTimeType type, CivilTime local, String zone) {
 
   /** The digits of such a term as one number, or -1. */
   static int plainDate(byte[] term, int at, int length) {
-    if (length != 11
-        || term[at] != TermKind.DATE.tag()
-        || term[at + 5] != '-'
-        || term[at + 8] != '-') {
+    return length == 11 && term[at] == TermKind.DATE.tag() ? leadingDate(term, at) : -1;
+  }
+
+  /**
+   * The {@link #instant} of a dateTime with a year of four digits, at most nine digits after the
+   * point, and UTC or no zone. It is null for any other, which must be parsed in full.
+   */
+  static @Nullable BigDecimal usualInstant(Slice term) {
+    byte[] text = term.array();
+    int at = term.offset();
+    int end = text[term.end() - 1] == 'Z' ? term.end() - 1 : term.end();
+    int places = Math.max(0, end - at - 21);
+    if ((end - at != 20 && (places == 0 || places > 9 || text[at + 20] != '.'))
+        || text[at + 11] != 'T'
+        || text[at + 14] != ':'
+        || text[at + 17] != ':') {
+      return null;
+    }
+    int date = leadingDate(text, at);
+    int hour = digits(text, at + 12, at + 14);
+    int minute = digits(text, at + 15, at + 17);
+    int second = digits(text, at + 18, at + 20);
+    int fraction = digits(text, end - places, end);
+    if ((date | hour | minute | second | fraction) < 0 || hour > 23 || minute > 59 || second > 59) {
+      return null;
+    }
+    long days = LocalDate.of(date / 10_000, date / 100 % 100, date % 100).toEpochDay();
+    return BigDecimal.valueOf(((days * 24 + hour) * 60 + minute) * 60 + second)
+        .add(BigDecimal.valueOf(fraction, places));
+  }
+
+  /** The digits of the day that a term of at least 11 bytes begins with, or -1. */
+  private static int leadingDate(byte[] term, int at) {
+    if (term[at + 5] != '-' || term[at + 8] != '-') {
       return -1;
     }
     int year = digits(term, at + 1, at + 5);

@@ -38,7 +38,15 @@ public interface Evaluator {
 
   /** Compiles an expression that holds no {@link Expression.Exists}. */
   static Evaluator compile(Expression expression) {
-    Formula formula = Formulas.compile(expression);
+    return of(expression, Formulas.compile(expression));
+  }
+
+  /** As {@link #compile}, and a run works out a function of one variable once for each term. */
+  static Evaluator memoized(Expression expression) {
+    return of(expression, Formulas.memoized(expression));
+  }
+
+  private static Evaluator of(Expression expression, Formula formula) {
     int[] slots = expression.slots().distinct().toArray();
     return new Evaluator() {
 

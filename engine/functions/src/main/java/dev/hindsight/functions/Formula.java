@@ -1,4 +1,5 @@
 package dev.hindsight.functions;
+import java.util.Arrays;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
@@ -21,6 +22,19 @@ interface Formula {
   /** The value as a {@link Scalar}, if that is quick to get. */
   default long scalar(Row row) {
     return Scalar.NONE;
+  }
+
+  /** The {@link #scalar}s of some rows, or of places of a selection, from index 0 on. */
+  default void scalars(Row row, int @Nullable [] rows, int from, int to, long[] into) {
+    for (int at = from; at < to; at++) {
+      row.moveTo(at, rows == null ? at : rows[at]);
+      into[at - from] = scalar(row);
+    }
+  }
+
+  /** Whether it is known to have one value throughout a run. */
+  default boolean isSameInAllRows() {
+    return false;
   }
 
   /** Moves those of the first so many rows in which it is true to the front, and counts them. */
@@ -81,6 +95,11 @@ interface Formula {
     default long scalar(Row row) {
       return row.scalar(this);
     }
+
+    @Override
+    default boolean isSameInAllRows() {
+      return true;
+    }
   }
 
   /** A formula with a quick way to its scalar. */
@@ -117,6 +136,16 @@ interface Formula {
     @Override
     public long scalar(Row row) {
       return row.scalar(row.id(slot));
+    }
+
+    @Override
+    public void scalars(Row row, int @Nullable [] rows, int from, int to, long[] into) {
+      int[] ids = row.column(slot);
+      if (ids == null) {
+        Arrays.fill(into, 0, to - from, Scalar.NONE);
+      } else {
+        row.scalars(ids, rows, from, to, into);
+      }
     }
 
     @Override

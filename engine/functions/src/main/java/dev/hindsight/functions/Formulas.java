@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Formulas {
   private static final int MAX_UNHASHED = 8;
 
+  /** The key of a formula that has several variables, or draws a value. */
+  private static final int WHOLE_ROW = -2;
+
   private Formulas() {}
 
   private interface Unary {
@@ -40,15 +43,61 @@ final class Formulas {
     @Nullable Term apply(Row row, Term[] values);
   }
 
+  /**
+   * A formula and what decides its value.
+   *
+   * @param key its one variable, {@link Memoized#NO_SLOT}, or {@link #WHOLE_ROW}
+   */
+  private record Keyed(Formula formula, int key) {
+    /** A call that is slower than a look-up in a cache goes through one. */
+    Formula memoized() {
+      boolean isQuick =
+          formula instanceof Formula.Column
+              || formula instanceof Formula.Fixed
+              || formula instanceof Comparison
+              || formula instanceof WordSearch
+              || formula instanceof TagCondition
+              
+              || formula instanceof TextScore;
+      return isQuick || key == WHOLE_ROW ? formula : new Memoized(formula, key);
+    }
+  }
+
+  /** Each largest part that has fewer variables than the call around it is {@link Memoized}. */
   static Formula compile(Expression expression) {
+    return keyed(expression).formula;
+  }
+
+  /** As {@link #compile}, for a caller that does not remember the whole expression's values. */
+  static Formula memoized(Expression expression) {
+    return keyed(expression).memoized();
+  }
+
+  private static Keyed keyed(Expression expression) {
     return switch (expression) {
-      case Operand.Variable(int slot) -> new Formula.Column(slot);
-      case Operand.Constant(Term term) -> (Formula.Fixed) _ -> term;
-      case Operand.Parameter(int index) -> (Formula.Fixed) row -> row.scope().parameter(index);
-      case Expression.Call(String function, List<Expression> arguments) ->
-          call(function, arguments);
+      case Operand.Variable(int slot) -> new Keyed(new Formula.Column(slot), slot);
+      case Operand.Constant(Term term) -> new Keyed((Formula.Fixed) _ -> term, Memoized.NO_SLOT);
+      case Operand.Parameter(int index) ->
+          new Keyed((Formula.Fixed) row -> row.scope().parameter(index), Memoized.NO_SLOT);
+      case Expression.Call call -> keyed(call);
       case Expression.Exists _ -> throw new IllegalArgumentException("EXISTS needs a plan");
     };
+  }
+
+  private static Keyed keyed(Expression.Call call) {
+    Keyed[] parts = new Keyed[call.arguments().size()];
+    int key = call.draws() ? WHOLE_ROW : Memoized.NO_SLOT;
+    for (int i = 0; i < parts.length; i++) {
+      parts[i] = keyed(call.arguments().get(i));
+      if (parts[i].key != Memoized.NO_SLOT && parts[i].key != key) {
+        key = key == Memoized.NO_SLOT ? parts[i].key : WHOLE_ROW;
+      }
+    }
+    Formula[] in = new Formula[parts.length];
+    for (int i = 0; i < in.length; i++) {
+      in[i] = parts[i].key == key ? parts[i].formula : parts[i].memoized();
+    }
+    return new Keyed(call(call.function(), call.arguments(), in), key);
   }
 
   /** Whether it is a term that stays the same throughout a run. */
@@ -56,8 +105,7 @@ final class Formulas {
     return expression instanceof Operand.Constant || expression instanceof Operand.Parameter;
   }
 
-  private static Formula call(String function, List<Expression> arguments) {
-    Formula[] in = arguments.stream().map(Formulas::compile).toArray(Formula[]::new);
+  private static Formula call(String function, List<Expression> arguments, Formula[] in) {
     if (LanguageTags.areCompared(function, arguments)) {
       Formula tagged = compile(LanguageTags.whenTag(arguments));
       for (int i = 0; i < in.length; i++) {

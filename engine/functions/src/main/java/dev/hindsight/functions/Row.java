@@ -14,6 +14,10 @@ final class Row {
   private static final int SHORT_TEXT_BYTES = 16 << 10;
 
   private static final int MAX_CACHED_SCALARS = 32;
+  
+  /** In all the caches of one run, however many expressions it has. */
+  private static final int MOST_CACHED_PLACES = 1 << 16;
+
   private static final int[] NO_SLOTS = {};
 
   private final Slice slice = new Slice();
@@ -38,11 +42,20 @@ final class Row {
 
   private Formula[] fixed = {};
   private long[] fixedScalars = {};
-  private long[] scalars = {};
+  private final long[][] operands = {{}, {}};
   private int[] picked = {};
+
+  private final boolean caches;
+  private int cachedPlaces;
+  private @Nullable Memoized lastCall;
+  private @Nullable ValueCache lastCache;
+
+  /** The scalars of the terms that the dictionary keeps none for. */
+  private @Nullable ValueCache unkept;
 
   private Row(Scope scope) {
     this.scope = scope;
+ caches = scope.cachesValues();
     values = scope.terms() instanceof TermValues.Source source ? source.values() : null;
   }
 
@@ -112,33 +125,56 @@ final class Row {
   }
 
   long scalar(int id) {
-    if (values == null) {
+    long known = values == null ? TermValues.UNREAD : values.known(id);
+    if (known != TermValues.UNREAD) {
+      return known;
+    }
+    if (values != null && (!caches || values.keeps(id))) {
+      return values.learn(id, read(id));
+    }
+    if (!caches || id == Terms.UNBOUND) {
       return Scalar.NONE;
     }
-    long known = values.known(id);
-    return known != TermValues.UNREAD ? known : values.learn(id, read(id));
+    unkept = unkept == null ? new ValueCache(this::mayCache) : unkept;
+    int place = unkept.placeOf(id);
+    known = unkept.scalar(place);
+    return known != TermValues.UNREAD ? known : unkept.put(place, Scalar.of(read(id)));
   }
 
-  /**
-   * The scalars of a column in some rows, or places of a selection, from index 0 until it is next
-   * asked.
-   */
-  long[] scalars(int[] column, int @Nullable [] rows, int from, int to) {
-    if (scalars.length < to - from) {
-      scalars = new long[to - from];
-      picked = new int[to - from];
-    }
-
+  /** See {@link Formula#scalars}. */
+  void scalars(int[] column, int @Nullable [] rows, int from, int to, long[] into) {
+    picked = picked.length < to - from ? new int[to - from] : picked;
     for (int at = from; at < to; at++) {
       picked[at - from] = column[rows == null ? at : rows[at]];
     }
-    if (values == null || values.known(picked, to - from, scalars)) {
+    if (values == null || values.known(picked, to - from, into)) {
       for (int at = from; at < to; at++) {
         moveTo(at, rows == null ? at : rows[at]);
-        scalars[at - from] = scalar(picked[at - from]);
+        into[at - from] = scalar(picked[at - from]);
       }
     }
-    return scalars;
+  }
+
+  /** Room for so many scalars of the left operand or the right, until it is next asked for. */
+  long[] operand(boolean left, int count) {
+    int side = left ? 0 : 1;
+    operands[side] = operands[side].length < count ? new long[count] : operands[side];
+    return operands[side];
+  }
+
+  /** Null if the run {@linkplain Scope#cachesValues caches} nothing. */
+  @Nullable ValueCache cacheOf(Memoized call) {
+    if (call != lastCall && caches) {
+      lastCache = scope.local(call, () -> new ValueCache(this::mayCache));
+      lastCall = call;
+    }
+    return lastCache;
+  }
+
+  private boolean mayCache(int places) {
+    boolean fits = cachedPlaces + places <= MOST_CACHED_PLACES;
+    cachedPlaces += fits ? places : 0;
+    return fits;
   }
 
   /** See {@link TermValues#signature}. */
@@ -160,13 +196,12 @@ final class Row {
         return fixedScalars[at];
       }
     }
-    if (values == null || fixed.length == MAX_CACHED_SCALARS) {
+    if ((values == null && !caches) || fixed.length == MAX_CACHED_SCALARS) {
       return Scalar.NONE;
     }
     Term term = operand.term(this);
     long scalar =
-        Scalar.isText(term)
-            ? values.known(scope.terms().intern(term))
+        values != null && Scalar.isText(term) ? values.known(scope.terms().intern(term))
             : Scalar.of(new Slice().set(term));
     int at = fixed.length;
     fixed = Arrays.copyOf(fixed, at + 1);

@@ -1,4 +1,5 @@
 package dev.hindsight.functions;
+import org.jspecify.annotations.Nullable;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
@@ -17,27 +18,37 @@ final class Scalar {
 
   static final int INTEGER = 1;
   static final int DECIMAL = 2;
-  static final int DOUBLE = 3;
-  static final int BOOLEAN = 4;
+
+  /** Its number is the float's bits, as a sign and a magnitude. It compares only with floats. */
+  static final int FLOAT = 3;
+
+  static final int DOUBLE = 4;
+  static final int BOOLEAN = 5;
 
   /** A {@linkplain DateTimeValue#plainDate plain} one. */
-  static final int DATE = 5;
+  static final int DATE = 6;
 
-  /** Its number is the instant, in seconds. */
-  static final int DATE_TIME = 6;
+  /**
+   * This and the next seven are the {@link DateTimeType}s, of which a date must have a zone. The
+   * number is the instant, in seconds from {@link #EPOCH}.
+   */
+  private static final int TIMES = 7;
 
   // The number of each of these is a sorted id.
-  static final int STRING = 7;
-  static final int TAGGED = 8;
-  static final int IRI = 9;
+  static final int STRING = 15;
+  static final int TAGGED = 16;
+  static final int IRI = 17;
 
   /** The string that spells an IRI. Its place among other strings is unknown. */
-  static final int SPELLING = 10;
+  static final int SPELLING = 18;
+
+  /** The start of 2015. Instants within 31 years of it have room for microseconds. */
+  private static final BigDecimal EPOCH = BigDecimal.valueOf(1_420_070_400);
 
   static final long FALSE = of(BOOLEAN, 0, 0);
   static final long TRUE = of(BOOLEAN, 1, 0);
 
-  private static final int TYPE_BITS = 4;
+  private static final int TYPE_BITS = 5;
   private static final int SCALE_BITS = 5;
   private static final long UNSCALED_LIMIT = 1_000_000_000_000_000L;
   private static final int MAX_SCALE = 18;
@@ -71,24 +82,44 @@ final class Scalar {
           case INTEGER -> parse(term, INTEGER);
           case DECIMAL -> parse(term, DECIMAL);
           case DOUBLE -> parse(term, DOUBLE);
+          case FLOAT -> ofFloat(Numeric.of(term.toTerm()));
           case DATE -> {
             int date = DateTimeValue.plainDate(term.array(), term.offset(), term.length());
-            yield date < 0 ? NONE : of(DATE, date, 0);
+            yield date < 0 ? ofTime(term.toTerm()) : of(DATE, date, 0);
           }
           case BOOLEAN -> {
             Boolean truth = Comparisons.booleanOf(term.toTerm());
             yield truth == null ? NONE : truth ? TRUE : FALSE;
           }
           case DATE_TIME -> {
-            DateTimeValue dateTime = DateTimeValue.of(term.toTerm());
-            yield dateTime == null ? NONE : of(DATE_TIME, dateTime.instant());
+            BigDecimal instant = DateTimeValue.usualInstant(term);
+            yield instant == null
+                ? ofTime(term.toTerm())
+                : of(TIMES + DateTimeType.DATE_TIME.ordinal(), instant.subtract(EPOCH));
           }
           case TYPED -> {
-            Numeric number = Numeric.of(term.toTerm());
-            yield number == null ? NONE : of(INTEGER, number.exact());
+            Term typed = term.toTerm();
+            Numeric number = Numeric.of(typed);
+            yield number == null ? ofTime(typed) : of(INTEGER, number.exact());
           }
           default -> NONE;
         };
+  }
+
+  private static long ofFloat(@Nullable Numeric number) {
+    if (number == null || !number.isFinite()) {
+      return NONE;
+    }
+    long magnitude = Float.floatToIntBits((float) Math.abs(number.real()));
+    return of(FLOAT, number.real() < 0 ? -magnitude : magnitude, 0);
+  }
+
+  private static long ofTime(Term term) {
+    DateTimeValue time = DateTimeValue.of(term);
+    // The order of a date with no zone and one with a zone may be unknown.
+    return time == null || (time.type() == DateTimeType.DATE && time.zone().isEmpty())
+        ? NONE
+        : of(TIMES + time.type().ordinal(), time.instant().subtract(EPOCH));
   }
 
   private static long of(int type, BigDecimal value) {
@@ -165,7 +196,10 @@ final class Scalar {
 
   /** The nearest double. */
   static double real(long scalar) {
-    return (double) unscaled(scalar) / POWERS[scale(scalar)];
+    long number = unscaled(scalar);
+    return type(scalar) == FLOAT
+        ? Long.signum(number) * (double) Float.intBitsToFloat((int) Math.abs(number))
+        : (double) number / POWERS[scale(scalar)];
   }
 
   static boolean isExact(long scalar) {

@@ -69,7 +69,9 @@ abstract class ScalarAccumulator implements Accumulator {
         most = Math.max(most, groups[index]);
       }
       reach(most);
-      long[] scalars = scalars(Row.over(scope, columns, slots, null, to), from, to);
+      Row row = Row.over(scope, columns, slots, null, to);
+      long[] scalars = row.operand(true, to - from);
+      argument.scalars(row, null, from, to, scalars);
       for (int index = from;
           (index = takeUsual(scalars, from, groups, times, index, to)) < to;
           index++) {
@@ -86,19 +88,6 @@ abstract class ScalarAccumulator implements Accumulator {
     if (left != null) {
       rest.addSome(scope, columns, groups, left, leftCount);
     }
-  }
-
-  private long[] scalars(Row row, int from, int to) {
-    int[] ids = argument instanceof Formula.Column(int slot) ? row.column(slot) : null;
-    if (ids != null) {
-      return row.scalars(ids, null, from, to);
-    }
-    long[] scalars = new long[to - from];
-    for (int index = from; index < to; index++) {
-      row.moveTo(index, index);
-      scalars[index - from] = argument.scalar(row);
-    }
-    return scalars;
   }
 
   private void addRepeated(

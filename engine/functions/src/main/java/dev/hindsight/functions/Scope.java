@@ -16,6 +16,11 @@ public interface Scope {
   /** Throws if the run must stop. Long loops, such as a regular expression's, call it. */
   void checkpoint();
 
+  /** Whether expressions may keep what they work out from an id, as a {@link #local}. */
+  default boolean cachesValues() {
+    return false;
+  }
+
   /** Fails the run if it could not hold this much more. */
   default void checkRoomFor(long bytes) {}
 

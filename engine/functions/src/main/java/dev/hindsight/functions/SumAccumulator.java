@@ -14,7 +14,7 @@ final class SumAccumulator extends ScalarAccumulator {
 
   private final boolean average;
 
-  // By group. Doubles are summed apart from the exact numbers, as a pair of high and low parts.
+  // By group. Floats and doubles are summed apart from the exact numbers, as a pair of high and low parts.
   private long[] counts = {};
   private byte[] types = {};
   private long[] sums = {};
@@ -41,7 +41,7 @@ final class SumAccumulator extends ScalarAccumulator {
     boolean taken =
         Scalar.isExact(scalar)
             ? addExact(Scalar.unscaled(scalar), Scalar.scale(scalar), group)
-            : type == Scalar.DOUBLE && addReal(Scalar.real(scalar), group);
+            : (type == Scalar.FLOAT || type == Scalar.DOUBLE) && addReal(Scalar.real(scalar), group);
     if (taken) {
       counts[group]++;
       types[group] = (byte) Math.max(types[group], type);
@@ -124,7 +124,7 @@ final class SumAccumulator extends ScalarAccumulator {
   boolean takeFrom(ScalarAccumulator accumulator, int theirGroup, int group) {
     SumAccumulator other = (SumAccumulator) accumulator;
     boolean taken =
-        other.types[theirGroup] != Scalar.DOUBLE
+        other.types[theirGroup] < Scalar.FLOAT
             && addExact(other.sums[theirGroup], other.scales[theirGroup], group);
     if (taken) {
       counts[group] += other.counts[theirGroup];
@@ -174,8 +174,8 @@ final class SumAccumulator extends ScalarAccumulator {
     BigDecimal total = BigDecimal.valueOf(sums[group], scales[group]);
     Numeric.Type type =
         types[group] == Scalar.DECIMAL ? Numeric.Type.DECIMAL : Numeric.Type.INTEGER;
-    if (types[group] == Scalar.DOUBLE) {
-      type = Numeric.Type.DOUBLE;
+    if (types[group] >= Scalar.FLOAT) {
+ type = types[group] == Scalar.FLOAT ? Numeric.Type.FLOAT : Numeric.Type.DOUBLE;
       total = total.add(new BigDecimal(reals[2 * group])).add(new BigDecimal(reals[2 * group + 1]));
     }
     ((Fold.Sum) fold).add(type, total, counts[group]);
@@ -187,7 +187,7 @@ final class SumAccumulator extends ScalarAccumulator {
       return scope.terms().intern(Term.integer(sums[group]));
     }
     Term mean =
-        average && types[group] != Scalar.DOUBLE
+        average && types[group] < Scalar.FLOAT
             ? Quotient.of(sums[group], scales[group], counts[group])
             : null;
     if (mean != null) {
@@ -205,7 +205,7 @@ final class SumAccumulator extends ScalarAccumulator {
 
   @Override
   public double estimate(int group) {
-    return hasAll(group) && types[group] != Scalar.DOUBLE
+    return hasAll(group) && types[group] < Scalar.FLOAT
         ? (double) sums[group]
             / (double) Scalar.shifted(1, scales[group])
             / (double) (average ? counts[group] : 1)

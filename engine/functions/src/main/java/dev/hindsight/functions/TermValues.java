@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * lock, since they would all write the same, and what is lost is parsed again.
  */
 public final class TermValues {
-  /** Terms whose values are kept. Expressions on any others use the general functions alone. */
+  /** Terms whose values are kept. Any others are parsed again in each run. */
   public interface Source extends Terms {
     TermValues values();
   }
@@ -102,6 +102,11 @@ public final class TermValues {
       }
     }
     return lacksSome;
+  }
+
+  /** Whether an id's scalar is kept once it has been learned. It makes room if it may. */
+  boolean keeps(int id) {
+    return id >= firstValue && id <= count && hasPage(id);
   }
 
   /** The scalar of a term that had to be read. */

@@ -1,4 +1,5 @@
 package dev.hindsight.functions;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -21,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** A run that keeps values must agree with one that has only the general functions. */
 class ScalarTest {
-  private static final int FAMILIES = 9;
+  private static final int FAMILIES = 12;
   private static final int ROWS = 300;
 
   private final Random random = new Random(Long.getLong("seed", 1));
@@ -73,6 +74,13 @@ class ScalarTest {
     }
   }
 
+  /** As on a copy, or as at a gateway that asks the stores. */
+  private TestScope quickScope() {
+    TestScope scope = new TestScope(random.nextBoolean() ? kept : table);
+    scope.caches = scope.terms() == table || random.nextInt(4) > 0;
+    return scope;
+  }
+
   private String any(String... choices) {
     return choices[random.nextInt(choices.length)];
   }
@@ -86,7 +94,8 @@ class ScalarTest {
   private Term draw(int family) {
     String whole = any("", "", "-", "+") + digits();
     String day = any("0000", "1999", "2024") + any("-02-29", "-12-31", "-01-01");
-    return switch (family) {
+    String zone = any("", "Z", "+01:00");
+ return switch (family) {
       case 0 -> Term.typed(whole, TermKind.XSD + any("integer", "integer", "long"));
       case 1 -> Term.of(TermKind.DECIMAL, whole + any("", ".", "." + digits(), "." + digits()));
       case 2 ->
@@ -98,13 +107,18 @@ class ScalarTest {
           Term.of(
               TermKind.DATE_TIME,
               day
-                  + any("T00:00:00", "T01:00:00.5", "T24:00:00", "T01:00:00.123456789")
+                  + any("T00:00:00", "T01:00:00.5", "T24:00:00", "T01:00:00.123456789", "T01:00:00.500001", "T00:59:60", "T01:00:00.", "T23:59:59")
                   + any("", "Z", "+01:00"));
       case 5 -> Term.string(any("", "a", "A", "urn:", "\u212A", "\u00E9") + digits());
       case 6 -> Term.iri("urn:" + digits());
       case 7 -> Term.language(digits(), any("en", "en-GB", "de"));
-      default ->
-          random.nextInt(9) == 0
+      case 8 -> Term.of(TermKind.FLOAT, whole + any("", "." + digits(), "e-44", "e30"));
+      case 9 -> Term.of(TermKind.DATE, day + any("Z", "+14:00", "-10:00", "+00:00"));
+      case 10 ->
+          random.nextInt(4) == 0
+              ? Term.typed(any("00:00:00", "01:00:00", "24:00:00") + zone, TermKind.XSD + "time")
+              : Term.typed(day.substring(0, 4) + zone, TermKind.XSD + "gYear");
+      default -> random.nextInt(9) == 0
               ? Term.blank(digits())
               : Term.typed(
                   any("1", "0", "true", "", "-", ".", "1e", "1.5", "300", "NaN", "INF", "1 "),
@@ -138,6 +152,7 @@ class ScalarTest {
       case 0, 1, 2 -> new Operand.Constant(term(family));
       case 3 -> call(any("+", "-", "*"), value(family), value(random.nextInt(2)));
       case 4 -> call(any("str", "year", "month", "day", "lang"), value(family));
+      case 5 -> call(TermKind.XSD + any("float", "double", "date", "string"), value(family));
       default -> new Operand.Variable(random.nextInt(2));
     };
   }
@@ -173,7 +188,7 @@ class ScalarTest {
       Expression condition = condition(family);
       Evaluator evaluator = Evaluator.compile(condition);
       int[][] columns = {column(family, 5), column(family, 5)};
-      TestScope quick = new TestScope(kept);
+      TestScope quick = quickScope();
       int[] values = IntStream.range(0, ROWS).toArray();
       int[] rows = values.clone();
 
@@ -206,7 +221,7 @@ class ScalarTest {
       int[][] columns = {column(family, 20), column(family, 20)};
       int count = 1 + random.nextInt(80);
       int[] groups = random.ints(ROWS, 0, count).toArray();
-      TestScope quick = new TestScope(kept);
+      TestScope quick = quickScope();
       Accumulator expected = Accumulator.compile(aggregate).get();
       Accumulator actual = Accumulator.compile(aggregate).get();
       IntStream.range(0, ROWS).forEach(row -> expected.add(general, columns, row, groups[row]));
@@ -224,6 +239,31 @@ class ScalarTest {
         assertEquals(term, merged.get(group).result(), aggregate::toString);
       }
     }
+  }
+
+  @Test
+  void aCastAndADateAreReadOnceForEachTerm() {
+    Expression first = new Operand.Variable(0);
+    Expression second = new Operand.Variable(1);
+    int[][] columns = new int[2][10_000];
+    for (int[] column : columns) {
+      Arrays.setAll(
+          column,
+          _ ->
+              table.intern(
+                  Term.of(TermKind.DATE_TIME, (2000 + random.nextInt(20)) + "-01-01T00:00:00Z")));
+    }
+    TestScope scope = new TestScope(table);
+    scope.caches = true;
+    Expression year = call(TermKind.XSD + "float", call("year", first));
+    for (Expression condition :
+        List.of(call("<", first, second), call("<", year, call("strlen", call("str", second))))) {
+      Evaluator.compile(condition).keep(scope, columns, IntStream.range(0, 10_000).toArray(), 10_000);
+    }
+    Accumulator.compile(new Aggregate(2, Aggregate.Kind.AVG, false, false, List.of(year), ""))
+        .get()
+        .addAll(scope, columns, new int[10_000]);
+    assertTrue(Evaluator.termsRead(scope) < 1000, () -> Evaluator.termsRead(scope) + " reads");
   }
 
   @Test

@@ -17,6 +17,8 @@ final class TestScope implements Scope {
   private final IdentityHashMap<Object, Object> locals = new IdentityHashMap<>();
   int checkpointsLeft = Integer.MAX_VALUE;
 
+  boolean caches;
+
   TestScope() {
     this(new TermTable());
   }
@@ -33,6 +35,11 @@ final class TestScope implements Scope {
   @Override
   public Term parameter(int index) {
     throw new IndexOutOfBoundsException(index);
+  }
+
+  @Override
+  public boolean cachesValues() {
+    return caches;
   }
 
   @Override

@@ -82,9 +82,9 @@ final class Evaluation {
     return key >= 0 && input.size() >= MIN_ROWS_TO_REMEMBER && input.column(key) != null;
   }
 
-  /** A test that goes by kept values is quicker than a look-up of its outcome. */
+  /** A comparison that goes by kept values is quicker than a look-up of its outcome. */
   private boolean readsTerms(Run run, Batch input) {
-    if (run.existing(this) != null) {
+    if (evaluator.effort() > 1 || run.existing(this) != null) {
       return true;
     }
     long before = Evaluator.termsRead(run);

@@ -46,7 +46,7 @@ final class OrderOperator implements Operator {
         Operators.compile(
             order.needed() <= MIN_ROWS_BETWEEN_CUTS ? TopGroups.inputOf(order) : order.input());
     keys = order.keys();
-    evaluators = keys.stream().map(key -> Evaluator.compile(key.value())).toList();
+    evaluators = keys.stream().map(key -> Evaluator.memoized(key.value())).toList();
     needed = order.needed();
     aggregation = new ParallelAggregation(order.input(), source, needed <= MIN_ROWS_BETWEEN_CUTS);
     bestFirst = needed <= MIN_ROWS_BETWEEN_CUTS ? BestFirst.of(order) : null;

@@ -132,6 +132,11 @@ public abstract class Run implements Scope {
   }
 
   @Override
+  public final boolean cachesValues() {
+    return true;
+  }
+
+  @Override
   public final long nowMillis() {
     return nowMillis;
   }

@@ -28,8 +28,8 @@ final class ValueJoinOperator implements Operator {
   ValueJoinOperator(Plan.ValueJoin plan) {
     this.plan = plan;
     right = Operators.compile(plan.right());
-    leftKeys = plan.leftKeys().stream().map(Evaluator::compile).toList();
-    rightKeys = plan.rightKeys().stream().map(Evaluator::compile).toList();
+    leftKeys = plan.leftKeys().stream().map(Evaluator::memoized).toList();
+    rightKeys = plan.rightKeys().stream().map(Evaluator::memoized).toList();
     tableSlots = IntStream.concat(IntStream.of(plan.spare()), IntStream.of(plan.slots())).toArray();
     lookUp =
         plan.lookUp() != null && plan.rightKeys().getFirst() instanceof Operand.Variable(int slot)
