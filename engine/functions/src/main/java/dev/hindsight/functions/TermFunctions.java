@@ -55,9 +55,9 @@ final class TermFunctions {
       return values[0].kind() == TermKind.IRI ? values[0] : null;
     }
     String text = values[0].text();
-    if (!TermRules.isAbsolute(text)) {
+    if (values.length > 1 && !TermRules.isAbsolute(text)) {
       SizeLimit.RELATIVE_IRI.check(values[0].bytes().length);
-      text = values.length == 1 ? text : resolved(text, values[1].text());
+      text = resolved(text, values[1].text());
     }
     // Whatever can be stored must come back from its own text, though RFC 3987 is stricter.
     Term iri = Term.iri(text);

@@ -95,6 +95,9 @@ public sealed interface Plan {
    * Joins the input to a plan, which runs once for each tuple of the variables that they share. It
    * may leave out pairs whose keys are not equal, and a filter must drop the rest of those.
    *
+   * <p>With no keys, which needs level 3, it is an exact join on the {@code slots}. The shared
+   * variables may then be unbound, and need not be among those.
+   *
    * @param slots those shared, and those of {@code right} that are read afterwards
    * @param spare a slot that nothing binds
    * @param lookUp the same plan for rows that bind the first right key, if that is a variable

@@ -29,6 +29,12 @@ public enum Shortcut {
   /** A path whose end is only tested was followed back from the ends that pass. */
   PATH_TO_GOALS,
 
+  /** A known value went to a pattern through the BIND that renames its variable. */
+  RENAMED_VALUE,
+
+  /** A group that computes the variable which joins it was hashed, and not run for each row. */
+  COMPUTED_KEY,
+
   /** Groups were counted from the lengths of an index's lists. */
   OBJECT_COUNTS
 }

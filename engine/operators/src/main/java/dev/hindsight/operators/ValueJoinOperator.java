@@ -1,4 +1,5 @@
 package dev.hindsight.operators;
+import java.util.Arrays;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
@@ -10,7 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A join by {@code FILTER(a = b)}. A key that equals only itself is looked up, where the plan
+ * A join by {@code FILTER(a = b)}, or on a computed variable. A key that equals only itself is looked up, where the plan
  * allows that. For other keys the right side is hashed by its values. If it is too large to keep,
  * that is done piece by piece, and again for each batch.
  */
@@ -25,8 +26,12 @@ final class ValueJoinOperator implements Operator {
   private final List<Evaluator> rightKeys;
   private final int[] tableSlots;
 
+  /** With no keys, the spare slot tells which tuple of the shared variables a row stems from. */
+  private final boolean isExact;
+
   ValueJoinOperator(Plan.ValueJoin plan) {
     this.plan = plan;
+ isExact = plan.leftKeys().isEmpty();
     right = Operators.compile(plan.right());
     leftKeys = plan.leftKeys().stream().map(Evaluator::memoized).toList();
     rightKeys = plan.rightKeys().stream().map(Evaluator::memoized).toList();
@@ -56,19 +61,51 @@ final class ValueJoinOperator implements Operator {
   }
 
   private boolean joinByHash(Run run, Batch input, Sink sink) {
-    Batch sought = hashed(run, input, leftKeys, EqualValues::soughtUnder);
+    TupleSet seen = new TupleSet(plan.shared().length);
+    int[][] shared = input.columns(plan.shared());
+    Batch sought =
+        isExact
+            ? input.with(plan.spare(), numbers(seen, shared, input.size()))
+            : hashed(run, input, leftKeys, EqualValues::soughtUnder);
     Sink unhashed = pairs -> sink.accept(pairs.without(plan.spare()));
     if (sought.size() == 0) {
       return true;
     }
-    if (run.existing(this) instanceof JoinTable whole) {
+    boolean sharesNothing = IntStream.of(plan.shared()).allMatch(slot -> input.column(slot) == null);
+    if (sharesNothing && run.existing(this) instanceof JoinTable whole) {
       return whole.join(run, sought, unhashed);
     }
-    Pieces pieces = new Pieces(run, sought, unhashed);
-    TupleSet seen = new TupleSet(plan.shared().length);
-    int[][] shared = input.columns(plan.shared());
-    Batch seeds = input.only(plan.shared()).where(row -> seen.addIfNew(shared, row));
+    long pieceBytes = run.memoryLimitBytes() / PIECES_IN_MEMORY;
+    Batch seeds;
+    if (isExact) {
+      // Rows that hardly share a run of the right side take its rows as they come.
+      boolean streams =
+          input.size() <= 2 * seen.size() && (!sharesNothing || run.existing(plan) == null);
+      run.local(plan, Object::new);
+      if (streams) {
+        pieceBytes = 0;
+      } else {
+        run.took(Shortcut.COMPUTED_KEY);
+      }
+      int[][] columns = new int[input.columns().length][];
+      for (int i = 0; i < shared.length; i++) {
+        if (input.column(plan.shared()[i]) != null) {
+          columns[plan.shared()[i]] = Arrays.copyOf(seen.column(i), seen.size());
+        }
+      }
+      seeds = new Batch(columns, seen.size()).numbered(plan.spare());
+    } else {
+      seeds = input.only(plan.shared()).where(row -> seen.addIfNew(shared, row));
+    }
+    Pieces pieces = new Pieces(run, sought, unhashed, pieceBytes, sharesNothing && pieceBytes > 0);
     return right.run(run, seeds, pieces) && pieces.finish();
+  }
+
+  /** The number of each row's tuple, from 1. */
+  private static int[] numbers(TupleSet tuples, int[][] columns, int rows) {
+    int[] numbers = new int[rows];
+    Arrays.setAll(numbers, row -> tuples.add(columns, row) + 1);
+    return numbers;
   }
 
   /** Gathers the right side, and joins one batch to each piece of it. */
@@ -76,21 +113,25 @@ final class ValueJoinOperator implements Operator {
     private final Run run;
     private final Batch sought;
     private final Sink sink;
+    private final long pieceBytes;
     private JoinTable table = new JoinTable(tableSlots);
-    private boolean isWhole = plan.shared().length == 0;
+    private boolean isWhole;
 
-    Pieces(Run run, Batch sought, Sink sink) {
+    /** If it is {@code whole}, later batches may use a right side that fits in one piece. */
+    Pieces(Run run, Batch sought, Sink sink, long pieceBytes, boolean whole) {
       this.run = run;
       this.sought = sought;
       this.sink = sink;
+      this.pieceBytes = pieceBytes;
+      isWhole = whole;
     }
 
     @Override
     public boolean accept(Batch batch) {
-      Batch filed = hashed(run, batch, rightKeys, EqualValues::filedUnder);
+      Batch filed = isExact ? batch : hashed(run, batch, rightKeys, EqualValues::filedUnder);
       table.addAll(filed.columns(tableSlots), filed.size());
       run.reserve(JoinTable.bytes(tableSlots.length, filed.size()));
-      return bytes() < run.memoryLimitBytes() / PIECES_IN_MEMORY || joinAndDrop();
+      return bytes() < pieceBytes || joinAndDrop();
     }
 
     boolean finish() {

@@ -1,4 +1,6 @@
 package dev.hindsight.sparql;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -23,7 +25,7 @@ import java.util.Set;
  * </pre>
  *
  * <p>It holds only if the pattern always binds the variable, and each constant equals no other
- * term.
+ * term. For {@code STR(?x)} it must bind the variable where no literal can stand.
  */
 final class FilterSeeds {
   private final Names names;
@@ -32,25 +34,66 @@ final class FilterSeeds {
     this.names = names;
   }
 
-  /** Takes out of the conditions each long list that it has made needless. */
+  /**
+   * The constants that a condition allows a variable.
+   *
+   * @param spelled whether they are the texts of its IRIs, as STR gives them
+   */
+  record Choice(Operand.Variable variable, boolean spelled, Set<Operand.Parameter> constants) {
+    boolean testsSameAs(Choice other) {
+      return variable.equals(other.variable) && spelled == other.spelled;
+    }
+  }
+
+  /** Takes out of the conditions each one that it has made needless. */
   Algebra seed(Algebra input, List<Expression> conditions) {
+    return seedAndSplit(input, conditions, _ -> true);
+  }
+
+  /** As {@link #seed} for the right side of an OPTIONAL, whose conditions also see the left. */
+  Algebra seedOptional(Algebra right, List<Expression> conditions) {
+    return seedAndSplit(
+        right,
+        conditions,
+        test -> test.slots().allMatch(slot -> alwaysBinds(right, new Operand.Variable(slot))));
+  }
+
+  private Algebra seedAndSplit(
+      Algebra input, List<Expression> conditions, Predicate<Expression> readsOnlyOwn) {
+    return new Disjunctions(this)
+        .split(seed(input, conditions, isAnchored(input)), conditions, readsOnlyOwn);
+  }
+
+  /** Of an {@code anchored} pattern, only single constants are looked up. */
+  Algebra seed(Algebra input, List<Expression> conditions, boolean anchored) {
     Algebra result = input;
     for (Iterator<Expression> each = conditions.iterator(); each.hasNext(); ) {
-      Expression condition = each.next();
-      Set<Operand.Variable> variables = new HashSet<>();
-      Set<Operand.Parameter> constants = new LinkedHashSet<>();
-      if (lists(condition, variables, constants) && variables.size() == 1) {
-        Operand.Variable variable = variables.iterator().next();
-        if (alwaysBinds(result, variable) && (constants.size() == 1 || !isAnchored(input))) {
-          result = joinedDeeply(result, variable, table(variable, List.copyOf(constants)));
-          // A short list stays a filter too, for plans that reach the variable another way.
-          if (constants.size() > Patterns.MAX_EXACT_ROWS) {
-            each.remove();
-          }
+      Choice choice = choiceOf(each.next(), result);
+      if (choice != null && (choice.constants.size() == 1 || !anchored)) {
+        result = joinedDeeply(result, choice.variable, values(choice));
+        // A short list stays a filter too, for plans that reach the variable another way.
+        if (choice.constants.size() > Patterns.MAX_EXACT_ROWS && !choice.spelled) {
+          each.remove();
         }
       }
     }
     return result;
+  }
+
+  /** Each term that the choice allows, once. */
+  private Algebra values(Choice choice) {
+    List<Operand.Parameter> constants = List.copyOf(choice.constants);
+    if (!choice.spelled) {
+      return table(choice.variable, constants);
+    }
+    Operand.Variable text = new Operand.Variable(names.freshSlot());
+    Expression spelling = new Expression.Call("str", List.of(choice.variable));
+    return new Algebra.Filter(
+        new Algebra.Extend(
+            table(text, constants),
+            choice.variable.slot(),
+            new Expression.Call("iri", List.of(text))),
+        List.of(new Expression.Call("sameterm", List.of(spelling, text))));
   }
 
   private Algebra table(Operand.Variable variable, List<Operand.Parameter> constants) {
@@ -64,66 +107,112 @@ final class FilterSeeds {
         : new Algebra.Values(slots, constants.stream().map(List::<Operand>of).toList());
   }
 
-  /** Whether the condition only asks if variables are among constants. It collects both. */
-  private boolean lists(
-      Expression condition, Set<Operand.Variable> variables, Set<Operand.Parameter> constants) {
+  /** Null unless the condition only asks if one variable of the pattern is among constants. */
+  @Nullable Choice choiceOf(Expression condition, Algebra pattern) {
     if (!(condition instanceof Expression.Call(String function, List<Expression> arguments))) {
-      return false;
+      return null;
     }
     if (function.equals("||")) {
-      return arguments.stream().allMatch(argument -> lists(argument, variables, constants));
+      Choice all = choiceOf(arguments.getFirst(), pattern);
+      for (int at = 1; all != null && at < arguments.size(); at++) {
+        Choice next = choiceOf(arguments.get(at), pattern);
+        if (next == null || !next.testsSameAs(all)) {
+          return null;
+        }
+        all.constants.addAll(next.constants);
+      }
+      return all;
     }
     if (!Set.of("=", "sameterm", "in").contains(function) || arguments.size() < 2) {
-      return false;
+      return null;
     }
-    boolean flipped = arguments.size() == 2 && arguments.getLast() instanceof Operand.Variable;
+    boolean flipped = arguments.size() == 2 && arguments.getFirst() instanceof Operand.Parameter;
     List<Expression> operands = flipped ? arguments.reversed() : arguments;
-    if (!(operands.getFirst() instanceof Operand.Variable variable)) {
-      return false;
-    }
-    variables.add(variable);
+    Set<Operand.Parameter> constants = new LinkedHashSet<>();
     for (Expression operand : operands.subList(1, operands.size())) {
       if (!(operand instanceof Operand.Parameter constant)
           || !(function.equals("sameterm")
               || EqualValues.equalsOnlyItself(names.parameters().get(constant.index())))) {
-        return false;
+        return null;
       }
       constants.add(constant);
     }
-    return true;
+    Expression tested = operands.getFirst();
+    if (tested instanceof Operand.Variable variable && alwaysBinds(pattern, variable)) {
+      return new Choice(variable, false, constants);
+    }
+    Operand.Variable iri = spelledIn(definitionOf(tested, pattern), pattern);
+    return iri == null ? null : new Choice(iri, true, constants);
+  }
+
+  /** The variable in {@code STR(?x)}, if the pattern always binds it, and never to a literal. */
+  static Operand.@Nullable Variable spelledIn(Expression value, Algebra pattern) {
+    return value instanceof Expression.Call(String function, List<Expression> inner)
+            && function.equals("str")
+            && inner.getFirst() instanceof Operand.Variable variable
+            && alwaysBinds(pattern, variable, false)
+        ? variable
+        : null;
+  }
+
+  /** What one of a pattern's last BINDs gives a variable, or else the expression itself. */
+  private static Expression definitionOf(Expression value, Algebra pattern) {
+    for (Algebra rest = pattern;
+        rest instanceof Algebra.Extend(var input, int slot, var definition);
+        rest = input) {
+      if (value.equals(new Operand.Variable(slot))) {
+        return spelledIn(definition, input) == null ? value : definition;
+      }
+    }
+    return value;
   }
 
   /** A list beside a constant that a plan can start from is nearly always a mere filter. */
   private static boolean isAnchored(Algebra pattern) {
     return switch (pattern) {
-      case Algebra.Triple it ->
-          it.subject() instanceof Operand.Parameter
-              || (it.object() instanceof Operand.Parameter
-                  && !it.predicate().equals(new Operand.Constant(Lexer.RDF_TYPE)));
+      case Algebra.Triple it -> hasStart(it);
       case Algebra.Join it -> it.inputs().stream().anyMatch(FilterSeeds::isAnchored);
       case Algebra.LeftJoin it -> isAnchored(it.left());
       default -> false;
     };
   }
 
+  /** Whether it has a constant to start from, other than a class. */
+  static boolean hasStart(Algebra.Triple triple) {
+    return triple.subject() instanceof Operand.Parameter
+        || (triple.object() instanceof Operand.Parameter
+            && !triple.predicate().equals(new Operand.Constant(Lexer.RDF_TYPE)));
+  }
+
   static boolean alwaysBinds(Algebra pattern, Operand.Variable variable) {
+    return alwaysBinds(pattern, variable, true);
+  }
+
+  /** Unless {@code anywhere}, only the places count where no literal can stand. */
+  private static boolean alwaysBinds(Algebra pattern, Operand.Variable variable, boolean anywhere) {
+    Predicate<Algebra> binds = input -> alwaysBinds(input, variable, anywhere);
     return switch (pattern) {
       case Algebra.Triple it ->
-          List.of(it.subject(), it.predicate(), it.object()).contains(variable);
-      case Algebra.Closure it -> it.subject().equals(variable) || it.object().equals(variable);
-      case Algebra.Join it -> it.inputs().stream().anyMatch(input -> alwaysBinds(input, variable));
-      case Algebra.Union it -> it.inputs().stream().allMatch(input -> alwaysBinds(input, variable));
-      case Algebra.Graph it -> it.name().equals(variable) || alwaysBinds(it.input(), variable);
-      case Algebra.LeftJoin it -> alwaysBinds(it.left(), variable);
-      case Algebra.Minus it -> alwaysBinds(it.left(), variable);
-      case Algebra.Filter it -> alwaysBinds(it.input(), variable);
-      case Algebra.Extend it -> alwaysBinds(it.input(), variable);
-      case Algebra.Distinct it -> alwaysBinds(it.input(), variable);
-      case Algebra.Order it -> alwaysBinds(it.input(), variable);
-      case Algebra.Project it ->
-          it.slots().contains(variable.slot()) && alwaysBinds(it.input(), variable);
-      case Algebra.Group it ->
-          it.keys().contains(variable.slot()) && alwaysBinds(it.input(), variable);
+          it.subject().equals(variable)
+              || it.predicate().equals(variable)
+              || (anywhere && it.object().equals(variable));
+      case Algebra.Closure it ->
+          anywhere && (it.subject().equals(variable) || it.object().equals(variable));
+      case Algebra.Join it -> it.inputs().stream().anyMatch(binds);
+      case Algebra.Union it -> it.inputs().stream().allMatch(binds);
+      case Algebra.Graph it -> it.name().equals(variable) || binds.test(it.input());
+      case Algebra.Extend(var input, int slot, Operand.Variable source)
+          when slot == variable.slot() ->
+          alwaysBinds(input, source, anywhere);
+      case Algebra.LeftJoin _,
+          Algebra.Minus _,
+          Algebra.Filter _,
+          Algebra.Extend _,
+          Algebra.Distinct _,
+          Algebra.Order _ ->
+          alwaysBinds(pattern.operands().getFirst(), variable, anywhere);
+      case Algebra.Project it -> it.slots().contains(variable.slot()) && binds.test(it.input());
+      case Algebra.Group it -> it.keys().contains(variable.slot()) && binds.test(it.input());
       default -> false;
     };
   }
@@ -136,8 +225,8 @@ final class FilterSeeds {
               joinedDeeply(it.left(), variable, values), it.right(), it.conditions());
       case Algebra.Minus it ->
           new Algebra.Minus(joinedDeeply(it.left(), variable, values), it.right());
-      case Algebra.Extend it ->
-          new Algebra.Extend(joinedDeeply(it.input(), variable, values), it.slot(), it.value());
+      case Algebra.Extend it when it.slot() != variable.slot() ->
+ new Algebra.Extend(joinedDeeply(it.input(), variable, values), it.slot(), it.value());
       case Algebra.Join it -> {
         List<Algebra> inputs = new ArrayList<>(it.inputs());
         inputs.sort(Comparator.comparing(input -> !(input instanceof Algebra.Triple)));

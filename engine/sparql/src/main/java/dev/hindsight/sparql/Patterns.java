@@ -79,7 +79,7 @@ final class Patterns {
         Algebra input = unfiltered(group);
         Expressions filters = new Expressions(names, input);
         List<Expression> conditions = conditions(group, filters);
-        yield filters.filter(seeded(input, conditions), conditions);
+        yield filters.filter(new FilterSeeds(names).seed(input, conditions), conditions);
       }
       // Another endpoint may take other arguments for a search.
       case ElementPathBlock block when !names.isRemote() ->
@@ -116,9 +116,7 @@ final class Patterns {
     return conditions;
   }
 
-  private Algebra seeded(Algebra input, List<Expression> conditions) {
-    return new FilterSeeds(names).seed(input, conditions);
-  }
+  
 
   private Algebra unfiltered(ElementGroup group) {
     List<Algebra> joined = new ArrayList<>();
@@ -153,7 +151,8 @@ final class Patterns {
     Algebra input = unfiltered(group);
     Expressions filters = new Expressions(names, left, input);
     List<Expression> conditions = conditions(group, filters);
-    return new Algebra.LeftJoin(left, filters.prepare(seeded(input, conditions)), conditions);
+    Algebra seeded = new FilterSeeds(names).seedOptional(input, conditions);
+ return new Algebra.LeftJoin(left, filters.prepare(seeded), conditions);
   }
 
   Algebra values(List<Var> variables, List<Binding> rows) {

@@ -28,6 +28,21 @@ record Block(int id, List<Item> items, Slots hidden) {
     return items.stream().allMatch(Item::repeatable);
   }
 
+  /** Whether a BIND of it makes a hidden variable that the rows before it may bind too. */
+  boolean computesKey(Slots possible) {
+    Slots keys = hidden.and(possible);
+    return !keys.isEmpty()
+        && repeatable()
+        && items.stream()
+            .anyMatch(
+                item -> item.operation() instanceof Operation.Assign(int slot, _) && keys.has(slot));
+  }
+
+  /** The variables that it reads from the rows before it. */
+  Slots seen(Slots possible) {
+    return mentioned().and(possible).minus(hidden);
+  }
+
   boolean draws() {
     return items.stream().anyMatch(Item::draws);
   }

@@ -224,11 +224,16 @@ final class CostModel {
       case Operation.Union(var branches) -> {
         List<PartialPlan> inner =
             branches.stream().map(branch -> optimizer.apply(branch, estimate)).toList();
-        yield new Effect(
-            inner.stream().mapToDouble(CostModel::fanOut).sum(),
-            inner.stream().mapToDouble(branch -> cost(branch, rows)).sum(),
-            false,
-            inner);
+        double fanOut = 0;
+        double micros = 0;
+        for (PartialPlan branch : inner) {
+          // A branch that is hashed runs once for each tuple that it sees, and a row has one match.
+          boolean hashed = branch.block().computesKey(estimate.possible());
+          double runs = hashed ? estimate.distinct(branch.block().seen(estimate.possible())) : rows;
+          fanOut += hashed ? Math.min(1, fanOut(branch)) : fanOut(branch);
+          micros += cost(branch, rows) * runs / rows;
+        }
+        yield new Effect(fanOut, micros, false, inner);
       }
       case Operation.PerGraph each -> {
         PartialPlan inner = optimizer.apply(each.body(), estimate);

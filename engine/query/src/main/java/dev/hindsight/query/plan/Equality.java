@@ -1,4 +1,6 @@
 package dev.hindsight.query.plan;
+import java.util.List;
+import dev.hindsight.algebra.Operand;
 
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.functions.LanguageTags;
@@ -29,6 +31,19 @@ record Equality(Expression left, Expression right) {
       }
     }
     return null;
+  }
+
+  /**
+   * Turns {@code a = STR(?x)} into {@code IRI(a) = ?x}, which an index can look up, if a pattern
+   * binds the variable where no literal stands. That holds of at least the same rows.
+   */
+  Equality byIri(Pattern pattern) {
+    return right instanceof Expression.Call(var function, var inner)
+            && function.equals("str")
+            && inner.getFirst() instanceof Operand.Variable variable
+            && Slots.of(pattern.subject(), pattern.predicate(), pattern.graph()).has(variable)
+        ? new Equality(new Expression.Call("iri", List.of(left)), variable)
+        : this;
   }
 
   Slots leftVariables() {

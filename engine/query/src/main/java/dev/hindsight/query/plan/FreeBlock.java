@@ -85,13 +85,12 @@ public final class FreeBlock {
         whole(),
         RowDemand.all(Slots.NONE, false),
         0,
-        (item, _, _, _) ->
+        (item, _, bound, _) ->
             switch (item.operation()) {
               case Pattern pattern -> pattern.match(false);
               case Operation.Test(var condition) when item.repeatable() ->
                   new Plan.Filter(condition);
-              case Operation.Assign(int slot, var value) when item.repeatable() ->
-                  new Plan.Bind(slot, value);
+              case Operation.Assign _ when item.repeatable() -> item.assignment(bound.certain());
               case Operation.Values(Algebra.Values(var slots, var rows), _) ->
                   new Plan.Values(slots.stream().mapToInt(Integer::intValue).toArray(), rows);
               default -> new Plan.Sequence(List.of());

@@ -1,4 +1,6 @@
 package dev.hindsight.query.plan;
+import dev.hindsight.operators.Plan;
+import dev.hindsight.algebra.Operand;
 
 /**
  * One operation of a block, and what must come before it.
@@ -25,7 +27,23 @@ record Item(
 
   /** Whether it may follow the items at some positions, which have bound some variables. */
   boolean canRun(Slots placed, Slots certain) {
-    return placed.containsAll(after) && certain.containsAll(needs);
+    return placed.containsAll(after)
+        && certain.containsAll(needs)
+        && (!isRename() || certain.meets(variables.certain()));
+  }
+
+  /** Whether it is a BIND of a variable that every solution binds, which may run either way. */
+  private boolean isRename() {
+    return operation instanceof Operation.Assign(_, Operand.Variable source)
+        && variables.certain().has(source);
+  }
+
+  /** The plan of its BIND. A rename binds its source, if only the new name is known. */
+  Plan.Bind assignment(Slots certain) {
+    Operation.Assign bind = (Operation.Assign) operation;
+    return isRename() && bind.value() instanceof Operand.Variable source && !certain.has(source)
+        ? new Plan.Bind(source.slot(), new Operand.Variable(bind.slot()))
+        : new Plan.Bind(bind.slot(), bind.value());
   }
 
   /** Whether its fan-out is worked out from those of the steps in its own blocks. */

@@ -169,6 +169,14 @@ final class Normalizer {
     }
     Variables left = analysis.of(operand);
     Variables added = analysis.added(algebra);
+    if (algebra instanceof Algebra.Extend(_, int slot, Operand.Variable source)
+        && left.certain().has(source)
+        && !left.mentioned().has(slot)) {
+      // Two names of one value: whichever is known first gives the other.
+      flattenChained(draft, operand, outside, context);
+      draft.add(new Operation.Assign(slot, source), Variables.bound(Slots.of(source).with(slot)));
+      return;
+    }
     Slots visible = outside.minus(context.substituted());
     if (added.mentioned().minus(left.certain()).meets(visible)) {
       draft.add(

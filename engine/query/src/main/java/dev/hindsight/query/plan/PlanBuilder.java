@@ -1,4 +1,8 @@
 package dev.hindsight.query.plan;
+import dev.hindsight.core.Release;
+import dev.hindsight.operators.Shortcut;
+import java.util.EnumSet;
+import java.util.Set;
 
 import static dev.hindsight.operators.Plan.Stage.uncounted;
 import static java.util.Objects.requireNonNull;
@@ -45,9 +49,10 @@ public final class PlanBuilder {
    * @param readsCopy whether it reads the serving copy
    * @param restricted whether the copy must then hide the stores that may not be read
    * @param asksStores whether it sends a fragment
+   * @param shortcuts those that are built into it, so that every run takes them
    */
   public record Built(
-      Plan plan, int slots, boolean readsCopy, boolean restricted, boolean asksStores) {}
+      Plan plan, int slots, boolean readsCopy, boolean restricted, boolean asksStores, Set<Shortcut> shortcuts) {}
 
   private final Choices choices;
   private final Sources sources;
@@ -57,6 +62,7 @@ public final class PlanBuilder {
   private final int keySlot;
   private final SubqueryPlans subqueries;
   private final WalkPlans walks = new WalkPlans(this);
+  private final Set<Shortcut> shortcuts = EnumSet.noneOf(Shortcut.class);
   private int slots;
   private boolean readsCopy;
   private boolean restricted;
@@ -113,13 +119,16 @@ public final class PlanBuilder {
             Bound.NOTHING,
             new RowDemand(Slots.of(outline.shape().outputs()), false, Long.MAX_VALUE, true));
     return new Built(
-        plan, builder.slots, builder.readsCopy, builder.restricted, builder.asksStores);
+        plan, builder.slots, builder.readsCopy, builder.restricted, builder.asksStores, builder.shortcuts);
   }
 
   Plan block(Block block, Bound entry, RowDemand demand) {
     Slots hidden = block.hidden().and(entry.possible());
     if (hidden.isEmpty()) {
       return stages(block, parts(block, entry), demand);
+    }
+    if (block.computesKey(entry.possible()) && mayUseThirdLevel()) {
+      return valueJoins(block).onComputedKey(entry, demand);
     }
     List<Plan.Stage> stages = new ArrayList<>();
     List<Plan.Stage> merges = new ArrayList<>();
@@ -383,7 +392,14 @@ public final class PlanBuilder {
       }
       case Operation.Walk walk -> walks.plan(walk, method, bound, demand);
       case Operation.Test(var condition) -> new Plan.Filter(noted(condition));
-      case Operation.Assign(int slot, var value) -> new Plan.Bind(slot, noted(value));
+      case Operation.Assign(int slot, var value) -> {
+        noted(value);
+        Plan.Bind bind = item.assignment(bound.certain());
+        if (bind.slot() != slot) {
+          shortcuts.add(Shortcut.RENAMED_VALUE);
+        }
+        yield bind;
+      }
       case Operation.Extension(Block right) -> new Plan.LeftJoin(block(right, many, all), slots++);
       case Operation.Exists(Block pattern, int mark, var keep) -> {
         enclosingExists++;
@@ -443,6 +459,11 @@ public final class PlanBuilder {
 
   int freshSlot() {
     return slots++;
+  }
+
+  /** Whether what is being built stays here, or every replica can run the plans of level 3. */
+  boolean mayUseThirdLevel() {
+    return shipped == null || sources.catalog().level() >= Release.THIRD_LEVEL;
   }
 
   /** Whether what is being built will run in a shard. */

@@ -61,6 +61,27 @@ record ValueJoins(PlanBuilder builder, Block block, int blindRows) {
     return gathered;
   }
 
+  /** The whole block, if it {@linkplain Block#computesKey computes a key}, as a hash join. */
+  Plan onComputedKey(Bound entry, RowDemand demand) {
+    Slots keys = block.hidden().and(entry.possible());
+    Slots own =
+        block.items().stream()
+            .map(item -> item.variables().possible())
+            .reduce(Slots.NONE, Slots::plus);
+    Slots joined = own.and(demand.live().minus(entry.certain()).plus(keys));
+    return new Plan.ValueJoin(
+        builder.stages(
+            block,
+            builder.parts(block, entry.without(keys)),
+            RowDemand.all(joined, demand.distinct())),
+        block.seen(entry.possible()).toArray(),
+        joined.toArray(),
+        List.of(),
+        List.of(),
+        builder.freshSlot(),
+        null);
+  }
+
   private boolean isFilter(Part part) {
     return part.join() == null
         && first(part).operation() instanceof Operation.Test
@@ -118,6 +139,7 @@ record ValueJoins(PlanBuilder builder, Block block, int blindRows) {
         .filter(
             key -> key.rightVariables().meets(mentioned) && !key.leftVariables().meets(mentioned))
         .limit(Plan.ValueJoin.MAX_KEYS)
+        .map(key -> first(start).operation() instanceof Pattern pattern ? key.byIri(pattern) : key)
         .toList();
   }
 

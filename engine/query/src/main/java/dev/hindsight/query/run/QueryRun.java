@@ -137,7 +137,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
                 spend((long) batch.size() * outputs.length);
                 return true;
               });
-      sink.took(shortcuts());
+      plan.built().shortcuts().forEach(this::took);
+ sink.took(shortcuts());
       return stats(true);
     } catch (Left left) {
       return stats(left.overtaken);

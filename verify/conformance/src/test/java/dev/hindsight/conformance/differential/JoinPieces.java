@@ -119,6 +119,20 @@ record JoinPieces(Random random) {
                   "?v != ?w || ?a = ?d",
                   "%bound != %node")
               + ")";
+      case "%known" ->
+          pick(
+              "VALUES ?k { %node %node :absent }",
+              "VALUES ?k { %node UNDEF }",
+              "?k %edge %node .",
+              "{ BIND(%node AS ?k) }");
+      case "%equality" ->
+          pick(
+              "%bound = %node",
+              "%node = %bound",
+              "%bound IN (%node, %node)",
+              "STR(%bound) = %text",
+              "%var = %node");
+      case "%text" -> "'" + World.node(random.nextInt(World.LINKED)).text() + "'";
       case "%computed" -> pick("?w * 2", "?w + 1", "IF(?w > 1, ?w, ?none)", "STRLEN(STR(?w))");
       case "%counting" ->
           pick(

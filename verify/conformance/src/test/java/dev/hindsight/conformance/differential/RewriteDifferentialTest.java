@@ -1,4 +1,5 @@
 package dev.hindsight.conformance.differential;
+import dev.hindsight.algebra.Algebra;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -43,6 +44,9 @@ class RewriteDifferentialTest {
   /** Both judges have faults, so in one of so many cases they may both differ. */
   private static final int CASES_PER_DISPUTE = 100;
 
+  private static final String SPLIT = "with a disjunction split";
+  private static final String SPELLED = "with an IRI looked up by its text";
+
   /** The data that a query may read, and how the engine is told so. */
   private record Sight(World world, Catalog catalog, long stores) {}
 
@@ -77,8 +81,10 @@ class RewriteDifferentialTest {
         failures.isEmpty(), () -> failures.size() + " wrong answers:\n" + shortest(failures));
     assertTrue(
         disputes.size() <= 1 + tallies.get("judged") / CASES_PER_DISPUTE, () -> shortest(disputes));
-    taken.forEach(
-        (form, own) ->
+    if (taken.containsKey(RewriteForm.LOOK_UPS)) {
+      assertTrue(tallies.containsKey(SPLIT) && tallies.containsKey(SPELLED), tallies::toString);
+    }
+    taken.forEach((form, own) ->
             assertTrue(own.keySet().containsAll(form.shortcuts), form + " took only " + own));
   }
 
@@ -166,7 +172,13 @@ class RewriteDifferentialTest {
       SplittableRandom plans,
       long seed) {
     ParsedQuery parsed = Queries.parse(query.text(), null);
-    List<List<Term>> specified = Specification.answer(sight.world, parsed).orElse(null);
+    ParsedQuery written = asWritten(query);
+    List<List<Term>> specified = Specification.answer(sight.world, written).orElse(null);
+    if (count(Algebra.Union.class, parsed) > count(Algebra.Union.class, written)) {
+      tallies.merge(SPLIT, 1, Integer::sum);
+    } else if (count(Algebra.Extend.class, parsed) > count(Algebra.Extend.class, written)) {
+      tallies.merge(SPELLED, 1, Integer::sum);
+    }
     tallies.merge(
         specified == null ? "too large" : specified.isEmpty() ? "with no rows" : "with rows",
         1,
@@ -199,8 +211,17 @@ class RewriteDifferentialTest {
     }
   }
 
+  /** The query with filters that mean the same, and that the translator makes no look-ups of. */
+  private static ParsedQuery asWritten(RandomQuery.Drawn query) {
+    return Queries.parse(query.text().replace("FILTER(", "FILTER(false || "), null);
+  }
+
+  private static long count(Class<? extends Algebra> operator, ParsedQuery query) {
+    return query.shape().root().parts().filter(operator::isInstance).count();
+  }
+
   private void judge(World world, RandomQuery.Drawn query, long seed) {
-    ParsedQuery parsed = Queries.parse(query.text(), null);
+    ParsedQuery parsed = asWritten(query);
     List<List<Term>> specified = Specification.answer(world, parsed).orElse(null);
     if (specified == null) {
       return;

@@ -109,6 +109,37 @@ enum RewriteForm {
       "SELECT ?v (COUNT(*) AS ?n) %from { ?a :p2 ?v } GROUP BY ?v",
       "SELECT (SUM(?v) AS ?n) (COUNT(?a) AS ?m) %from { ?a :p2 ?v FILTER(?v > 0) }"),
 
+  RENAMES(
+      Set.of(Shortcut.RENAMED_VALUE),
+      "SELECT * %from { %known { SELECT (?a AS ?k) (%counting AS ?n) { %where } GROUP BY ?a } }",
+      "SELECT * %from { %known { SELECT ?k (COUNT(*) AS ?n) { %where } GROUP BY (%var AS ?k) } }",
+      "SELECT ?k ?b %from { %known { %where BIND(%var AS ?k) } UNION { ?b %link* ?c BIND(?c AS ?k) } }",
+      "SELECT * %from { ?k %edge ?h OPTIONAL { SELECT DISTINCT (%var AS ?k) ?d { %where } } }",
+      "SELECT ?k ?a %from { { OPTIONAL { ?a %edge %node } ?a %edge ?b BIND(?a AS ?j) BIND(?j AS ?k) } %known }",
+      "SELECT * %from { ?k %edge ?h FILTER %exists { ?a %link* ?b BIND(%bound AS ?k) } }",
+      "SELECT ?k ?d %from { %where BIND(%var AS ?k) FILTER(?k = %node) }"),
+
+  COMPUTED_KEYS(
+      Set.of(Shortcut.COMPUTED_KEY),
+      "SELECT * %from { { ?a :p2 ?w BIND(%computed AS ?k) } { SELECT ?b (%computed AS ?k) { ?b :p2 ?w } } }",
+      "SELECT (COUNT(*) AS ?n) %from { ?a %edge ?b %optional { ?e :p2 ?w BIND(%computed AS ?v) } ?e %edge ?d }",
+      "SELECT ?a ?c %from { ?a :p2 ?k OPTIONAL { ?c %edge ?d . ?d :p2 ?w BIND(%computed AS ?k) } }",
+      "SELECT DISTINCT ?a ?e %from { ?a %edge ?b ; :p2 ?k { ?b %edge ?e . ?e :p2 ?w BIND(%computed AS ?k) }"
+          + " UNION { ?e :p2 ?w BIND(%computed AS ?k) } }",
+      "SELECT * %from { { ?a %edge %node BIND(STR(?a) AS ?k) } ?b %edge ?c FILTER(STR(%bound) = ?k) }",
+      "SELECT * %from { ?a :p2 ?k . ?b :p2 ?c FILTER(STR(%bound) = STR(?k) ) }"),
+
+  LOOK_UPS(
+      Set.of(),
+      "SELECT ?a ?d %from { %where FILTER(%equality || %equality) }",
+      "SELECT * %from { ?a ?p ?b . ?c %edge ?d . ?c %edge ?a FILTER(%equality || %equality && ?a != ?d || %equality) %test }",
+      "SELECT * %from { %known ?a ?p ?b FILTER(?a = ?k || sameTerm(?k, ?b)) }",
+      "SELECT ?h ?d %from { ?h %edge ?a OPTIONAL { %join FILTER(%equality || %equality) FILTER(?h != ?d) } }",
+      "SELECT * %from { ?k %edge ?h FILTER %exists { ?a %edge ?b FILTER(?a = ?k || ?b = ?h) } }",
+      "SELECT * %from { ?a :p2 ?v ; %link+ ?b FILTER(?v = 'a' || ?b = %node || ?a = %node) }",
+      "SELECT ?a ?d %from { %where FILTER(STR(%bound) IN (%text, %text, %node, 'a')) }",
+      "SELECT ?a ?k %from { %join BIND(STR(%var) AS ?k) FILTER(?k = %text) }"),
+
   ALL_ROWS(Set.of(), "SELECT ?a ?v %from { %where }");
 
   @SuppressWarnings("ImmutableEnumChecker") // It is unmodifiable.
