@@ -1,4 +1,5 @@
 package dev.hindsight.operators;
+import java.util.function.LongSupplier;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.functions.TermOrder;
@@ -99,8 +100,10 @@ final class BestFirst {
 
   /**
    * Gives a sink at least the rows that are needed. If it says false, those that it gave are void.
+   *
+   * @param found how many of the needed ones the sink has so far
    */
-  boolean gather(ShardRun run, Batch input, Sink sink) {
+  boolean gather(ShardRun run, Batch input, Sink sink, LongSupplier found) {
     if (!ParallelAggregation.isShareable(run, input) || !pattern.isApartFrom(input)) {
       return false;
     }
@@ -120,7 +123,7 @@ final class BestFirst {
     }
     Compiled own = compiled != null ? compiled : compile();
     List<Source> sources = sources(run, own.bounds);
-    return sources != null && new Search(run, input, own.seeded, sink, budget).through(sources);
+    return sources != null && new Search(run, input, own.seeded, sink, found, budget).through(sources);
   }
 
   private Compiled compile() {
@@ -213,12 +216,13 @@ final class BestFirst {
     private final Sink sink;
     private final boolean descending = order.keys().getFirst().descending();
     private long budget;
-    private long found;
+    private final LongSupplier found;
 
     /** So many of the best objects have been joined. */
     private int done;
 
-    Search(ShardRun run, Batch input, Operator seeded, Sink sink, long budget) {
+    Search(ShardRun run, Batch input, Operator seeded, Sink sink, LongSupplier found, long budget) {
+ this.found = found;
       this.run = run;
       this.input = input;
       this.seeded = seeded;
@@ -241,7 +245,7 @@ final class BestFirst {
         while (ties(ranked, safe)) {
           safe--;
         }
-        while (done < safe && found < order.needed() && budget >= 0) {
+        while (done < safe && found.getAsLong() < order.needed() && budget >= 0) {
           int end = Math.min(safe, 2 * done + 1);
           while (ties(ranked, end)) {
             end++;
@@ -249,7 +253,7 @@ final class BestFirst {
           join(Arrays.stream(ranked, done, end).mapToInt(key -> (int) key).toArray());
           done = end;
         }
-        if (areAll || found >= order.needed()) {
+        if (areAll || found.getAsLong() >= order.needed()) {
           break;
         }
       }
@@ -298,10 +302,7 @@ final class BestFirst {
                 && seeded.run(
                     run,
                     matches,
-                    rows -> {
-                      found += rows.size();
-                      return sink.accept(rows);
-                    });
+                    sink);
           });
     }
   }

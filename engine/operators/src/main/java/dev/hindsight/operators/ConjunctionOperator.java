@@ -139,7 +139,7 @@ final class ConjunctionOperator implements Operator {
         }
         SideJoin side = builtSide();
         if (side != null) {
-          return side.join(rows, joined -> restart == null && follow(side.last().next(), joined));
+          return side.join(rows, joined -> passOn(side.last().next(), joined));
         }
         counted = run.countInput(step.counter(), rows);
 
@@ -220,9 +220,15 @@ final class ConjunctionOperator implements Operator {
         given += output.size();
         run.passed(output.size());
         long bytes = run.reserveNewColumns(rows, output);
-        boolean wanted = restart == null && follow(step.next(), output);
+        boolean wanted = passOn(step.next(), output);
         run.release(bytes);
         return wanted;
+      }
+
+      private boolean passOn(@Nullable JoinStep next, Batch output) {
+        Cutoff cutoff = next == null ? null : run.cutoffAfter(plan.members(), rows, output);
+        return restart == null
+            && (cutoff == null ? follow(next, output) : cutoff.admit(run, output, own -> follow(next, own)));
       }
 
       @Override

@@ -23,7 +23,8 @@ record ObjectCounts(
     implements Operator {
   /** The input of groups, if it is such a scan and filters of its objects. Otherwise null. */
   static @Nullable Operator inputOf(Plan.Group group) {
-    if (!(group.input() instanceof Plan.Sequence(var stages)
+    Plan rows = group.input() instanceof Plan.Cutoff cutoff ? cutoff.input() : group.input();
+    if (!(rows instanceof Plan.Sequence(var stages)
         && !stages.isEmpty()
         && stages.getFirst().plan() instanceof Plan.Match match
         && match.subject() instanceof Operand.Variable subject

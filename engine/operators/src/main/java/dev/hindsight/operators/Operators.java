@@ -43,6 +43,7 @@ public final class Operators {
       case Plan.Correlated(var body, var keys, var slots) ->
           new CorrelatedOperator(compile(body), keys, slots);
       case Plan.Group _, Plan.Order _, Plan.Distinct _ -> gathering(plan, false);
+      case Plan.Cutoff cutoff -> new CutoffOperator(cutoff, true);
       case Plan.Window(var input, var offset, var limit) ->
           new WindowOperator(compile(input), offset, limit);
 

@@ -42,9 +42,7 @@ final class OrderOperator implements Operator {
 
   OrderOperator(Plan.Order order, boolean spills) {
     this.spills = spills;
-    source =
-        Operators.compile(
-            order.needed() <= MIN_ROWS_BETWEEN_CUTS ? TopGroups.inputOf(order) : order.input());
+    source = sourceOf(order);
     keys = order.keys();
     evaluators = keys.stream().map(key -> Evaluator.memoized(key.value())).toList();
     needed = order.needed();
@@ -54,11 +52,19 @@ final class OrderOperator implements Operator {
     firstKeySlots = keys.stream().limit(1).flatMapToInt(key -> key.value().slots()).toArray();
   }
 
+  private static Operator sourceOf(Plan.Order order) {
+    Plan input = order.needed() <= MIN_ROWS_BETWEEN_CUTS ? TopGroups.inputOf(order) : order.input();
+    return Plan.Cutoff.suits(order.keys(), order.needed()) && Cutoff.joins(input)
+        ? new CutoffOperator(
+            new Plan.Cutoff(input, order.keys().getFirst(), new int[0], (int) order.needed()), false)
+        : Operators.compile(input);
+  }
+
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
     if (bestFirst != null && run instanceof ShardRun local) {
       try (Rows rows = new Rows(run, input)) {
-        if (gather(run, rows, () -> bestFirst.gather(local, input, rows))) {
+        if (gather(run, rows, () -> bestFirst.gather(local, input, rows, () -> rows.offered))) {
           return rows.pushTo(sink);
         }
       }
@@ -93,6 +99,7 @@ final class OrderOperator implements Operator {
     private final long rowBytes;
     private final List<Batch> held = new ArrayList<>();
     private long count;
+    private long offered;
     private Batch lastKept;
     private @Nullable SpilledRows spilled;
 
@@ -104,8 +111,9 @@ final class OrderOperator implements Operator {
     }
 
     @Override
-    public boolean accept(Batch offered) {
-      Batch batch = contenders(run, offered, lastKept);
+    public boolean accept(Batch all) {
+      offered += all.size();
+      Batch batch = contenders(run, all, lastKept);
       if (batch.size() == 0) {
         return true;
       }
@@ -336,7 +344,7 @@ final class OrderOperator implements Operator {
   }
 
   /** The last of the first so many signed ranks. */
-  private static long worstWanted(int[] ranks, long sign, int wanted) {
+  static long worstWanted(int[] ranks, long sign, int wanted) {
     if (wanted == 0) {
       return Long.MIN_VALUE;
     }

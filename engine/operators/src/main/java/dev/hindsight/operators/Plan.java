@@ -171,6 +171,25 @@ public sealed interface Plan {
 
   record Distinct(Plan input, int[] slots) implements Plan {}
 
+  /**
+   * Gives the rows of its input, but may leave out each whose key is worse than the best keys of so
+   * many distinct tuples of the {@code identity}. It runs on one row at a time, and needs level 3.
+   *
+   * @param identity the slots of a group or a DISTINCT; with none, each row counts
+   */
+  record Cutoff(Plan input, Algebra.SortKey key, int[] identity, int needed) implements Plan {
+    public static final int MAX_NEEDED = 4096;
+
+    /** Whether one can serve an order of which so many rows are needed. */
+    public static boolean suits(List<Algebra.SortKey> keys, long needed) {
+      return needed > 0
+          && needed <= MAX_NEEDED
+          && !keys.isEmpty()
+          && !keys.getFirst().breaksTies()
+          && keys.getFirst().value().slots().findAny().isPresent();
+    }
+  }
+
   record Window(Plan input, long offset, long limit) implements Plan {}
 
   /** An operator that only a gateway has. */

@@ -70,6 +70,8 @@ public final class PlanCodec {
               .list(
                   keys, (_, key) -> expression(out, key.value()).number(key.direction().ordinal()))
               .number(needed);
+      case Plan.Cutoff(var input, var key, var identity, var needed) ->
+          expression(write(out.number(27), input), key.value()).bool(key.descending()).ints(identity).number(needed);
       case Plan.Distinct(var input, var slots) -> write(out.number(14), input).ints(slots);
       case Plan.Window(var input, var offset, var limit) ->
           write(out.number(15), input).number(offset).number(limit);
@@ -133,6 +135,12 @@ public final class PlanCodec {
                           AlgebraCodec.readExpression(in),
                           in.oneOf(Algebra.SortKey.Direction.values()))),
               rows(in));
+      case 27 ->
+          new Plan.Cutoff(
+              child.get(),
+              new Algebra.SortKey(AlgebraCodec.readExpression(in), in.bool()),
+              in.ints(),
+              in.below(Plan.Cutoff.MAX_NEEDED + 1));
       case 14 -> new Plan.Distinct(child.get(), in.ints());
       case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
       case 16 -> new Plan.Count(pattern(child.get()), in.natural());

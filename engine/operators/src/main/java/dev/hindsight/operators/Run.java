@@ -56,6 +56,7 @@ public abstract class Run implements Scope {
   private @Nullable StepClock clock;
   private @Nullable FirstMatches firstMatches;
   private @Nullable Split split;
+  private @Nullable Cutoff cutoff;
   private long rowsPassed;
   private long effort;
   private long reservedBytes;
@@ -366,7 +367,7 @@ public abstract class Run implements Scope {
 
   /** Counts the rows that go into a step, unless they have been through it before. */
   final int countInput(int item, Batch input) {
-    int rows = split != null && split.repeats(input) ? 0 : input.size();
+    int rows = resumes(input) ? 0 : input.size();
     count(item, rows, 0);
     return rows;
   }
@@ -384,6 +385,31 @@ public abstract class Run implements Scope {
   /** The split that is under way, if its scan is this plan's on this batch. */
   final @Nullable Split splitOf(Plan plan, Batch input) {
     return split != null && split.isOf(plan, input) ? split : null;
+  }
+
+  /** Whether the batch has been through its plan before, for an earlier part of a split. */
+  final boolean resumes(Batch input) {
+    return split != null && split.repeats(input);
+  }
+
+  /** Runs a plan whose steps may drop the rows that a cutoff rules out. */
+  final boolean under(Cutoff own, BooleanSupplier plan) {
+    Cutoff outer = cutoff;
+    cutoff = own;
+    try {
+      return plan.getAsBoolean();
+    } finally {
+      cutoff = outer;
+    }
+  }
+
+  /**
+   * The cutoff at which rows arrive with a step, if that has bound the key.
+   *
+   * @param steps the stages or the members that the step is one of
+   */
+  final @Nullable Cutoff cutoffAfter(List<?> steps, Batch input, Batch output) {
+    return cutoff != null && cutoff.isReached(steps, input, output) ? cutoff : null;
   }
 
   /** Counts another run's rows as its own. */

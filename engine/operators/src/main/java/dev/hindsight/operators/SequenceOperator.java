@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 /** Runs stages one into the next, and counts the rows around each for the predictor. */
 final class SequenceOperator implements Operator {
 
+  private final List<Plan.Stage> plan;
   private final Plan.Stage[] stages;
   private final Operator[] operators;
 
@@ -25,7 +26,8 @@ final class SequenceOperator implements Operator {
   }
 
   SequenceOperator(List<Plan.Stage> list, Operator... operators) {
-    stages = list.toArray(Plan.Stage[]::new);
+    plan = list;
+ stages = list.toArray(Plan.Stage[]::new);
     this.operators = operators;
     followers = new int[stages.length][];
     Arrays.setAll(
@@ -103,8 +105,12 @@ final class SequenceOperator implements Operator {
         run.count(stage.item(), 0, output.size());
         run.passed(output.size());
         long bytes = run.reserveNewColumns(input, output);
+        Batch rows = stage.dead().length == 0 ? output : output.without(stage.dead());
+        Cutoff cutoff = at + 1 < stages.length ? run.cutoffAfter(plan, input, rows) : null;
         boolean more =
-            runFrom(at + 1, stage.dead().length == 0 ? output : output.without(stage.dead()));
+            cutoff == null
+                ? runFrom(at + 1, rows)
+                : cutoff.admit(run, rows, own -> runFrom(at + 1, own));
         run.release(bytes);
         return more;
       }

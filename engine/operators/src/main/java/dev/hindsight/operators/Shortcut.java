@@ -35,6 +35,12 @@ public enum Shortcut {
   /** A group that computes the variable which joins it was hashed, and not run for each row. */
   COMPUTED_KEY,
 
+  /** Rows that sort behind those which a LIMIT needs were dropped before the end of their join. */
+  CUTOFF,
+
+  /** The first groups or distinct rows of an order were joined from the best values of an index. */
+  BEST_GROUPS_FIRST,
+
   /** Groups were counted from the lengths of an index's lists. */
   OBJECT_COUNTS
 }

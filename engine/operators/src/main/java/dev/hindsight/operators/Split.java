@@ -45,6 +45,7 @@ final class Split {
       case Plan.Match _, Plan.Conjunction _ -> isShareable(plan) ? plan : null;
       case Plan.Sequence(var stages) when !stages.isEmpty() && isShareable(plan) ->
           headOf(stages.getFirst().plan());
+      case Plan.Cutoff cutoff -> headOf(cutoff.input());
       case Plan.External(Wrapper wrapper) -> headOf(wrapper.plan());
       default -> null;
     };

@@ -102,7 +102,7 @@ public final class PlanBuilder {
     this.leaves = leaves;
     keySlot = outline.slots();
     slots = keySlot + 1;
-    subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot);
+    subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot, new Cutoffs(this));
   }
 
   public static Built build(

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans what runs on its own and is then joined: subqueries, with their modifiers, and SERVICE. */
 record SubqueryPlans(
-    PlanBuilder builder, Sources sources, PlanBuilder.Mode mode, Leaves leaves, int keySlot) {
+    PlanBuilder builder, Sources sources, PlanBuilder.Mode mode, Leaves leaves, int keySlot, Cutoffs cutoffs) {
   /** A subquery, joined to the rows before it. */
   Plan joined(
       Item item,
@@ -16,6 +16,7 @@ record SubqueryPlans(
       Choices.Method method,
       Bound bound,
       RowDemand demand) {
+    cutoffs.note(subquery);
     Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
     Slots seeds = subquery.seeded(method, bound.certain());
     Slots keys = seeds.plus(subquery.substituted());
@@ -74,7 +75,7 @@ record SubqueryPlans(
                 service,
                 new Leaves.ServiceUse(true, needed, demand.forgets(), demand.live()::has)));
       }
-      return builder.block(subquery.body(), new Bound(given, given, given.isEmpty()), demand);
+      return cutoffs.around(subquery, builder.block(subquery.body(), new Bound(given, given, given.isEmpty()), demand));
     }
     Algebra modifier = subquery.modifiers().get(depth);
     RowDemand below = SubqueryModifiers.below(modifier, demand);

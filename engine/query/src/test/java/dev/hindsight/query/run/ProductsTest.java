@@ -143,6 +143,59 @@ class ProductsTest {
   @ParameterizedTest
   @CsvSource(
       delimiterString = " => ",
+      quoteCharacter = '`',
+      textBlock =
+          """
+          VALUES ?e { :n1 :n2 } { SELECT (?s AS ?e) (COUNT(*) AS ?n) { ?s ?p ?o } GROUP BY ?s } => 2
+          VALUES ?e { :n1 :n2 } { SELECT ?e (COUNT(*) AS ?n) { ?s :to ?o } GROUP BY (?s AS ?e) } => 2
+          VALUES ?e { :island } { ?s ?p ?m BIND(?s AS ?e) } UNION { ?m ?p ?o BIND(?o AS ?e) } => 1
+          :d7 :link ?h . ?e :mass 7 OPTIONAL { SELECT DISTINCT (?s AS ?e) ?c { ?s :code ?c } } => 1
+          { SELECT (?s AS ?e) ?o { ?s :to ?o } } FILTER(?e = :n1) => 2
+          ?s ?p ?o FILTER(?s = :island || ?o = :beach) => 1
+          ?s :to ?o FILTER(?s IN (:island, :n1) || ?o IN (:beach, :none)) => 3
+          VALUES ?x { :beach } ?s ?p ?o FILTER(?s = ?x || ?o = ?x) => 1
+          :island :to ?x FILTER EXISTS { ?s :to ?o FILTER(?s = ?x || ?o = ?x) } => 1
+          ?x :xref ?c ; :weight ?w FILTER(?c = 'K5' || ?x = :x6 && ?w > 1) => 2
+          ?s ?p ?o FILTER(STR(?s) = 'urn:x:island') => 1
+          ?s :to ?o BIND(STR(?s) AS ?t) FILTER(?t IN ('urn:x:n1', 'n2')) => 2
+          VALUES ?t { 'urn:x:n1' 'urn:x:island' } ?s :to ?o FILTER(STR(?s) = ?t) => 3
+          """)
+  void aKnownValueIsLookedUp(String pattern, int rows) {
+    assertWork("SELECT * { " + pattern + " }", rows, ITEMS / 4);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          { ?d :code ?a BIND(LCASE(?a) AS ?k) } { ?x :xref ?b BIND(LCASE(?b) AS ?k) } => 3000
+          { SELECT ?d (LCASE(?a) AS ?k) { ?d :code ?a } } { SELECT ?x (LCASE(?b) AS ?k) { ?x :xref ?b } } => 3000
+          ?d :code ?k OPTIONAL { ?x :xref ?b BIND(UCASE(?b) AS ?k) } => 3000
+          { ?d :link ?h ; :code ?a BIND(STR(?a) AS ?k) } { ?h :link ?e . ?e :code ?b BIND(STR(?b) AS ?k) } => 3000
+          """)
+  void aComputedKeyIsHashed(String pattern, int rows) {
+    assertWork("SELECT * { " + pattern + " }", rows, 100 * ITEMS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          ?d (GROUP_CONCAT(?e) AS ?all) { %s } GROUP BY ?d ?m ORDER BY DESC(?m)
+          ?d (MAX(?m) AS ?most) { %s } GROUP BY ?d ORDER BY DESC(?most)
+          DISTINCT ?d ?m ?e { %s } ORDER BY ?m
+          ?d ?e { %s } ORDER BY DESC(2 * ?m)
+          """)
+  void aFirstPageJoinsOnlyItsOwnRows(String query) {
+    String rows = "?d :mass ?m OPTIONAL { ?u :member ?d , ?e }";
+    assertWork("SELECT " + query.formatted(rows) + " LIMIT 5", 5, 100 * ITEMS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
       textBlock =
           """
       ASK { :n0 (!(a|^a))+ :n1 } => 1

@@ -119,6 +119,16 @@ record JoinPieces(Random random) {
                   "?v != ?w || ?a = ?d",
                   "%bound != %node")
               + ")";
+      case "%sorted" ->
+          pick(
+              "?a %link ?k .",
+              "?a :p2 ?k .",
+              "?a %edge ?h OPTIONAL { ?h :p2 ?k }",
+              "?a %edge ?h OPTIONAL { ?h %edge ?k . ?k %edge %node } OPTIONAL { ?a %edge ?k }",
+              "{ ?a %edge ?k . ?k %edge ?h } UNION { ?a :p2 ?k }",
+              "?a %edge ?k FILTER NOT EXISTS { ?k %edge ?h . ?h %edge ?a }");
+      case "%key" -> pick("?k", "DESC(?k)", "DESC(STR(?k))", "(?k + 1)", "DESC(COALESCE(?k, ?a))");
+      case "%page" -> pick("LIMIT 1", "LIMIT 2", "LIMIT 3 OFFSET 1");
       case "%known" ->
           pick(
               "VALUES ?k { %node %node :absent }",

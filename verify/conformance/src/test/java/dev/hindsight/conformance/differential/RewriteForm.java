@@ -109,6 +109,25 @@ enum RewriteForm {
       "SELECT ?v (COUNT(*) AS ?n) %from { ?a :p2 ?v } GROUP BY ?v",
       "SELECT (SUM(?v) AS ?n) (COUNT(?a) AS ?m) %from { ?a :p2 ?v FILTER(?v > 0) }"),
 
+  FIRST_PAGES(
+      Set.of(Shortcut.CUTOFF),
+      "SELECT ?a ?k ?d %from { %sorted %where } ORDER BY %key ?k ?a ?d %page",
+      "SELECT DISTINCT ?a ?k %from { %sorted %where } ORDER BY %key ?k ?a %page",
+      "SELECT DISTINCT ?d %from { %where %sorted } ORDER BY %key ?d %page",
+      "SELECT ?a ?k (%aggregate AS ?n) %from { %sorted %where } GROUP BY ?a ?k ORDER BY %key ?k ?a %page",
+      
+      "SELECT (?k AS ?j) (COUNT(*) AS ?n) %from { %sorted %join } GROUP BY ?k HAVING(COUNT(*) > 2) ORDER BY ?j %page",
+      "SELECT DISTINCT (?k AS ?j) %from { %sorted %join } GROUP BY ?k ?b ORDER BY DESC(?j) %page",
+      "SELECT ?d (MAX(?k) AS ?n) %from { %sorted %where } GROUP BY ?d ORDER BY DESC(?n) ?d %page",
+      "SELECT ?d (MIN(?k) AS ?n) %from { %sorted %where } GROUP BY ?d ORDER BY ?n ?d %page",
+      "SELECT ?k ?d %from { { SELECT DISTINCT ?k ?d { %sorted %where } } } ORDER BY %key ?k ?d %page"),
+
+  FIRST_GROUPS(
+      Set.of(Shortcut.BEST_GROUPS_FIRST),
+      "SELECT ?a ?k (COUNT(?b) AS ?n) %from { ?a :p0 ?k OPTIONAL { ?k %edge ?b } } GROUP BY ?a ?k ORDER BY ?k ?a LIMIT 1",
+      "SELECT ?a (MAX(?k) AS ?n) %from { ?a :p0 ?k } GROUP BY ?a ORDER BY DESC(?n) ?a LIMIT 1",
+      "SELECT DISTINCT ?a %from { ?a :p0 ?k FILTER(?a != %node) } ORDER BY DESC(?k) ?a LIMIT 1"),
+
   RENAMES(
       Set.of(Shortcut.RENAMED_VALUE),
       "SELECT * %from { %known { SELECT (?a AS ?k) (%counting AS ?n) { %where } GROUP BY ?a } }",

@@ -1,0 +1,131 @@
+package dev.hindsight.query.plan;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.operators.Plan;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes ORDER BY with LIMIT down through DISTINCT and GROUP BY, as a {@link Plan.Cutoff} on the rows
+ * below them. A sort of plain rows makes its own.
+ *
+ * <pre>
+ * limit 20                           limit 20
+ *   order by desc(?t)                  order by desc(?t)
+ *     group by ?r ?t          =>         group by ?r ?t
+ *       rows                               cutoff at 20 of (?r ?t) by desc(?t)
+ *                                            rows
+ * </pre>
+ */
+final class Cutoffs {
+  private record Wanted(Algebra.SortKey key, Slots identity, int needed) {}
+
+  private final PlanBuilder builder;
+
+  /** By the number of the block whose rows it is on. */
+  private final Map<Integer, Wanted> wanted = new HashMap<>();
+
+  Cutoffs(PlanBuilder builder) {
+    this.builder = builder;
+  }
+
+  /** The plan of a subquery's body, under its cutoff if it has one. */
+  Plan around(Operation.Subquery subquery, Plan rows) {
+    Wanted own = wanted.get(subquery.body().id());
+    if (own == null || !subquery.substituted().isEmpty() || !builder.mayUseThirdLevel()) {
+      return rows;
+    }
+    builder.noted(own.key.value());
+    return new Plan.Cutoff(rows, own.key, own.identity.toArray(), own.needed);
+  }
+
+  /** Hears of a subquery before anything inside it is planned. */
+  void note(Operation.Subquery subquery) {
+    long needed = Long.MAX_VALUE;
+    Slots distinct = null;
+    List<Algebra.SortKey> keys = List.of();
+    for (Algebra modifier : subquery.modifiers()) {
+      boolean isOutermost = distinct == null && keys.isEmpty() && needed == Long.MAX_VALUE;
+      if (modifier instanceof Algebra.Window && isOutermost) {
+        needed = SubqueryModifiers.below(modifier, RowDemand.all(Slots.NONE, false)).rows();
+      } else if (modifier instanceof Algebra.Distinct(Algebra.Project(_, var slots)) && distinct == null) {
+        distinct = Slots.of(slots);
+      } else if (modifier instanceof Algebra.Order order) {
+        keys = order.keys();
+      } else if (!(modifier instanceof Algebra.Project)) {
+        return;
+      }
+    }
+    if (!subquery.substituted().isEmpty() || !Plan.Cutoff.suits(keys, needed)) {
+      return;
+    }
+    if (!noteGroups(subquery.body(), keys.getFirst(), distinct, (int) needed)
+        && distinct != null
+        && !distinct.isEmpty()) {
+      wanted.put(subquery.body().id(), new Wanted(keys.getFirst(), distinct, (int) needed));
+    }
+  }
+
+  /** Says whether the sorted rows are groups, none of which is dropped, and takes the order there. */
+  private boolean noteGroups(Block sorted, Algebra.SortKey key, @Nullable Slots distinct, int needed) {
+    if (sorted.items().isEmpty()
+        || !(sorted.items().getFirst().operation() instanceof Operation.Subquery inner)) {
+      return false;
+    }
+    Slots bound = sorted.items().getFirst().variables().possible();
+    Expression value = key.value();
+    for (Item item : sorted.items().subList(1, sorted.items().size()).reversed()) {
+      // Binding a variable again may drop rows.
+      if (!(item.operation() instanceof Operation.Assign(int slot, var assigned)) || bound.has(slot)) {
+        return false;
+      }
+      bound = bound.with(slot);
+      value = value.equals(new Operand.Variable(slot)) ? assigned : value;
+    }
+    Slots identity;
+    Expression ofRows = null;
+    List<Algebra> modifiers =
+        inner.modifiers().stream().filter(it -> !(it instanceof Algebra.Project)).toList();
+    switch (modifiers.size() == 1 ? modifiers.getFirst() : null) {
+      case Algebra.Distinct(Algebra.Project(_, var slots)) -> identity = Slots.of(slots);
+      case Algebra.Group group -> {
+        identity = Slots.of(group.keys());
+        ofRows = extremeOf(group, value, key.descending());
+      }
+      case null, default -> {
+        return false;
+      }
+    }
+    boolean isOfKeys =
+        value.isDeterministic() && identity.containsAll(Slots.of(value.slots().boxed().toList()));
+    Expression sortedBy = isOfKeys ? value : ofRows;
+    if (sortedBy == null || identity.isEmpty() || (distinct != null && !distinct.containsAll(identity))) {
+      return false;
+    }
+    Algebra.SortKey below = new Algebra.SortKey(sortedBy, key.descending());
+    if (Plan.Cutoff.suits(List.of(below), needed)) {
+      wanted.put(inner.body().id(), new Wanted(below, identity, needed));
+    }
+    return true;
+  }
+
+  /**
+   * The argument of an aggregate that gives the first value in the order, if that is the value and
+   * the only aggregate. A group's other rows then count for nothing.
+   */
+  private static @Nullable Expression extremeOf(Algebra.Group group, Expression value, boolean descending) {
+    if (group.aggregates().size() != 1) {
+      return null;
+    }
+    Aggregate only = group.aggregates().getFirst();
+    return value.equals(new Operand.Variable(only.slot()))
+            && only.kind() == (descending ? Aggregate.Kind.MAX : Aggregate.Kind.MIN)
+        ? only.arguments().getFirst()
+        : null;
+  }
+}
