@@ -174,6 +174,11 @@ final class DistinctAccumulator implements Accumulator {
   }
 
   @Override
+  public double estimate(int group) {
+    return inner.estimate(group);
+  }
+
+  @Override
   public void drain(Scope scope, int groups, Parts parts) {
     Encoder value = new Encoder();
     Slice term = new Slice();

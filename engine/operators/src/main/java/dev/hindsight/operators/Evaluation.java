@@ -1,4 +1,5 @@
 package dev.hindsight.operators;
+import dev.hindsight.algebra.Operand;
 
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.core.Terms;
@@ -24,12 +25,14 @@ final class Evaluation {
   private final int key;
 
   private final boolean isConstant;
+  private final boolean isVariable;
 
   Evaluation(Expression expression) {
     evaluator = Evaluator.compile(expression);
     int[] slots = expression.slots().distinct().toArray();
     isConstant = slots.length == 0 && expression.isDeterministic();
-    key = slots.length == 1 && expression.isDeterministic() ? slots[0] : -1;
+    isVariable = expression instanceof Operand.Variable;
+ key = slots.length == 1 && expression.isDeterministic() ? slots[0] : -1;
   }
 
   /** The rows in which it is true. */
@@ -59,6 +62,9 @@ final class Evaluation {
 
   /** The id of its value in each row. */
   int[] values(Run run, Batch input) {
+    if (isVariable) {
+      return Arrays.copyOf(input.columns(new int[] {key})[0], input.size());
+    }
     int[] values = new int[input.size()];
     if (isConstant && values.length > 0) {
       evaluate(run, input, values, 1);
