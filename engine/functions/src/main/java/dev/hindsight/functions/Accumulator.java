@@ -34,11 +34,7 @@ public interface Accumulator {
             () -> Fold.of(aggregate));
     Aggregate.Kind kind = aggregate.kind();
     return switch (kind) {
-      case SUM, AVG ->
-          new SumAccumulator(
-              argument,
-              folds,
-              kind == Aggregate.Kind.AVG);
+      case SUM, AVG -> new SumAccumulator(argument, folds, kind == Aggregate.Kind.AVG);
       case MIN, MAX, SAMPLE ->
           argument instanceof Formula.Column column
               ? new ExtremeAccumulator(column, folds, kind == Aggregate.Kind.MIN)

@@ -46,7 +46,7 @@ record Comparison(Formula left, Formula right, int outcomes, Formula general)
 
   /** IRIs have no order, and tagged strings only within a language. */
   private boolean takes(long scalar) {
-    return Scalar.type(scalar) >= Scalar.TAGGED && Scalar.type(scalar) <= Scalar.IRI
+    return (Scalar.type(scalar) == Scalar.IRI || Scalar.type(scalar) == Scalar.TAGGED)
         ? (outcomes == EQUAL || outcomes == (LESS | GREATER))
         : scalar != Scalar.NONE;
   }

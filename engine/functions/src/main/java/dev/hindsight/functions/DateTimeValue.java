@@ -1,12 +1,12 @@
 package dev.hindsight.functions;
-import dev.hindsight.core.Slice;
-import java.time.LocalDate;
 
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
 import java.time.ZoneOffset;

@@ -1,8 +1,8 @@
 package dev.hindsight.functions;
-import java.util.Arrays;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import java.util.Arrays;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 

@@ -57,7 +57,6 @@ final class Formulas {
               || formula instanceof Comparison
               || formula instanceof WordSearch
               || formula instanceof TagCondition
-              
               || formula instanceof TextScore;
       return isQuick || key == WHOLE_ROW ? formula : new Memoized(formula, key);
     }

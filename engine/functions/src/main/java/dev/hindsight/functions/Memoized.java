@@ -56,7 +56,8 @@ final class Memoized implements Formula {
       return scalar;
     }
     scalar = formula.scalar(row);
-    Term term = scalar == Scalar.NONE && place != ValueCache.NOWHERE ? term(row, cache, place) : null;
+    Term term =
+        scalar == Scalar.NONE && place != ValueCache.NOWHERE ? term(row, cache, place) : null;
     return cache.put(place, term == null ? scalar : Scalar.of(new Slice().set(term)));
   }
 

@@ -14,7 +14,7 @@ final class Row {
   private static final int SHORT_TEXT_BYTES = 16 << 10;
 
   private static final int MAX_CACHED_SCALARS = 32;
-  
+
   /** In all the caches of one run, however many expressions it has. */
   private static final int MOST_CACHED_PLACES = 1 << 16;
 
@@ -55,7 +55,7 @@ final class Row {
 
   private Row(Scope scope) {
     this.scope = scope;
- caches = scope.cachesValues();
+    caches = scope.cachesValues();
     values = scope.terms() instanceof TermValues.Source source ? source.values() : null;
   }
 
@@ -201,7 +201,8 @@ final class Row {
     }
     Term term = operand.term(this);
     long scalar =
-        values != null && Scalar.isText(term) ? values.known(scope.terms().intern(term))
+        values != null && Scalar.isText(term)
+            ? values.known(scope.terms().intern(term))
             : Scalar.of(new Slice().set(term));
     int at = fixed.length;
     fixed = Arrays.copyOf(fixed, at + 1);

@@ -1,10 +1,10 @@
 package dev.hindsight.functions;
-import org.jspecify.annotations.Nullable;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A value packed into a long, so that it is compared and added with no object and no parsing. It is

@@ -14,7 +14,8 @@ final class SumAccumulator extends ScalarAccumulator {
 
   private final boolean average;
 
-  // By group. Floats and doubles are summed apart from the exact numbers, as a pair of high and low parts.
+  // By group. Floats and doubles are summed apart from the exact numbers, as a pair of high and low
+  // parts.
   private long[] counts = {};
   private byte[] types = {};
   private long[] sums = {};
@@ -41,7 +42,8 @@ final class SumAccumulator extends ScalarAccumulator {
     boolean taken =
         Scalar.isExact(scalar)
             ? addExact(Scalar.unscaled(scalar), Scalar.scale(scalar), group)
-            : (type == Scalar.FLOAT || type == Scalar.DOUBLE) && addReal(Scalar.real(scalar), group);
+            : (type == Scalar.FLOAT || type == Scalar.DOUBLE)
+                && addReal(Scalar.real(scalar), group);
     if (taken) {
       counts[group]++;
       types[group] = (byte) Math.max(types[group], type);
@@ -175,7 +177,7 @@ final class SumAccumulator extends ScalarAccumulator {
     Numeric.Type type =
         types[group] == Scalar.DECIMAL ? Numeric.Type.DECIMAL : Numeric.Type.INTEGER;
     if (types[group] >= Scalar.FLOAT) {
- type = types[group] == Scalar.FLOAT ? Numeric.Type.FLOAT : Numeric.Type.DOUBLE;
+      type = types[group] == Scalar.FLOAT ? Numeric.Type.FLOAT : Numeric.Type.DOUBLE;
       total = total.add(new BigDecimal(reals[2 * group])).add(new BigDecimal(reals[2 * group + 1]));
     }
     ((Fold.Sum) fold).add(type, total, counts[group]);

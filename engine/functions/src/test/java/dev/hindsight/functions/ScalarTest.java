@@ -1,8 +1,8 @@
 package dev.hindsight.functions;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Expression;
@@ -95,7 +95,7 @@ class ScalarTest {
     String whole = any("", "", "-", "+") + digits();
     String day = any("0000", "1999", "2024") + any("-02-29", "-12-31", "-01-01");
     String zone = any("", "Z", "+01:00");
- return switch (family) {
+    return switch (family) {
       case 0 -> Term.typed(whole, TermKind.XSD + any("integer", "integer", "long"));
       case 1 -> Term.of(TermKind.DECIMAL, whole + any("", ".", "." + digits(), "." + digits()));
       case 2 ->
@@ -107,7 +107,15 @@ class ScalarTest {
           Term.of(
               TermKind.DATE_TIME,
               day
-                  + any("T00:00:00", "T01:00:00.5", "T24:00:00", "T01:00:00.123456789", "T01:00:00.500001", "T00:59:60", "T01:00:00.", "T23:59:59")
+                  + any(
+                      "T00:00:00",
+                      "T01:00:00.5",
+                      "T24:00:00",
+                      "T01:00:00.123456789",
+                      "T01:00:00.500001",
+                      "T00:59:60",
+                      "T01:00:00.",
+                      "T23:59:59")
                   + any("", "Z", "+01:00"));
       case 5 -> Term.string(any("", "a", "A", "urn:", "\u212A", "\u00E9") + digits());
       case 6 -> Term.iri("urn:" + digits());
@@ -118,7 +126,8 @@ class ScalarTest {
           random.nextInt(4) == 0
               ? Term.typed(any("00:00:00", "01:00:00", "24:00:00") + zone, TermKind.XSD + "time")
               : Term.typed(day.substring(0, 4) + zone, TermKind.XSD + "gYear");
-      default -> random.nextInt(9) == 0
+      default ->
+          random.nextInt(9) == 0
               ? Term.blank(digits())
               : Term.typed(
                   any("1", "0", "true", "", "-", ".", "1e", "1.5", "300", "NaN", "INF", "1 "),
@@ -258,7 +267,8 @@ class ScalarTest {
     Expression year = call(TermKind.XSD + "float", call("year", first));
     for (Expression condition :
         List.of(call("<", first, second), call("<", year, call("strlen", call("str", second))))) {
-      Evaluator.compile(condition).keep(scope, columns, IntStream.range(0, 10_000).toArray(), 10_000);
+      Evaluator.compile(condition)
+          .keep(scope, columns, IntStream.range(0, 10_000).toArray(), 10_000);
     }
     Accumulator.compile(new Aggregate(2, Aggregate.Kind.AVG, false, false, List.of(year), ""))
         .get()

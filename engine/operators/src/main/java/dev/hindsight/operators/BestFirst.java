@@ -1,5 +1,4 @@
 package dev.hindsight.operators;
-import java.util.function.LongSupplier;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.functions.TermOrder;
@@ -8,6 +7,7 @@ import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +123,8 @@ final class BestFirst {
     }
     Compiled own = compiled != null ? compiled : compile();
     List<Source> sources = sources(run, own.bounds);
-    return sources != null && new Search(run, input, own.seeded, sink, found, budget).through(sources);
+    return sources != null
+        && new Search(run, input, own.seeded, sink, found, budget).through(sources);
   }
 
   private Compiled compile() {
@@ -222,7 +223,7 @@ final class BestFirst {
     private int done;
 
     Search(ShardRun run, Batch input, Operator seeded, Sink sink, LongSupplier found, long budget) {
- this.found = found;
+      this.found = found;
       this.run = run;
       this.input = input;
       this.seeded = seeded;
@@ -298,11 +299,7 @@ final class BestFirst {
           input.select(new int[objects.length], objects.length).with(slot, objects),
           matches -> {
             budget -= matches.size();
-            return budget >= 0
-                && seeded.run(
-                    run,
-                    matches,
-                    sink);
+            return budget >= 0 && seeded.run(run, matches, sink);
           });
     }
   }

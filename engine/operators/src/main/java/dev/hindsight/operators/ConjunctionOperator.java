@@ -228,7 +228,9 @@ final class ConjunctionOperator implements Operator {
       private boolean passOn(@Nullable JoinStep next, Batch output) {
         Cutoff cutoff = next == null ? null : run.cutoffAfter(plan.members(), rows, output);
         return restart == null
-            && (cutoff == null ? follow(next, output) : cutoff.admit(run, output, own -> follow(next, own)));
+            && (cutoff == null
+                ? follow(next, output)
+                : cutoff.admit(run, output, own -> follow(next, own)));
       }
 
       @Override

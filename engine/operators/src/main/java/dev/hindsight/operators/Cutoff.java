@@ -50,7 +50,8 @@ final class Cutoff {
           joins(stages.getFirst().plan())
               || stages.stream()
                   .skip(1)
-                  .anyMatch(it -> !(it.plan() instanceof Plan.Filter || it.plan() instanceof Plan.Bind));
+                  .anyMatch(
+                      it -> !(it.plan() instanceof Plan.Filter || it.plan() instanceof Plan.Bind));
       case Plan.Conjunction _ -> true;
       case Plan.Union(var branches) -> branches.stream().anyMatch(Cutoff::joins);
       case Plan.External(Split.Wrapper wrapper) -> joins(wrapper.plan());
@@ -224,7 +225,8 @@ final class Cutoff {
     for (int row = 0; row < rows.size(); row++) {
       keys[row] = key.value(run, rows.columns(), row);
       run.spend(key.effort());
-      if (run.termBytes() - before > MOST_KEY_BYTES || run.termBytes() > run.memoryLimitBytes() / 8) {
+      if (run.termBytes() - before > MOST_KEY_BYTES
+          || run.termBytes() > run.memoryLimitBytes() / 8) {
         throw new KeysTooLong();
       }
     }

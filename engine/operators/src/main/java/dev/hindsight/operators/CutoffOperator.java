@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link Plan.Cutoff}: from an index's best values if that pays, or under a {@link Cutoff}. */
+/**
+ * Runs a {@link Plan.Cutoff}: from an index's best values if that pays, or under a {@link Cutoff}.
+ */
 final class CutoffOperator implements Operator {
   /** The best groups wait until they are known to be enough, and may fill this many batches. */
   private static final int MOST_WAITING_BATCHES = 32;

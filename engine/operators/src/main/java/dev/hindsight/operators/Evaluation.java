@@ -1,7 +1,7 @@
 package dev.hindsight.operators;
-import dev.hindsight.algebra.Operand;
 
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.Evaluator;
 import java.util.Arrays;
@@ -32,7 +32,7 @@ final class Evaluation {
     int[] slots = expression.slots().distinct().toArray();
     isConstant = slots.length == 0 && expression.isDeterministic();
     isVariable = expression instanceof Operand.Variable;
- key = slots.length == 1 && expression.isDeterministic() ? slots[0] : -1;
+    key = slots.length == 1 && expression.isDeterministic() ? slots[0] : -1;
   }
 
   /** The rows in which it is true. */

@@ -71,7 +71,10 @@ public final class PlanCodec {
                   keys, (_, key) -> expression(out, key.value()).number(key.direction().ordinal()))
               .number(needed);
       case Plan.Cutoff(var input, var key, var identity, var needed) ->
-          expression(write(out.number(27), input), key.value()).bool(key.descending()).ints(identity).number(needed);
+          expression(write(out.number(27), input), key.value())
+              .bool(key.descending())
+              .ints(identity)
+              .number(needed);
       case Plan.Distinct(var input, var slots) -> write(out.number(14), input).ints(slots);
       case Plan.Window(var input, var offset, var limit) ->
           write(out.number(15), input).number(offset).number(limit);

@@ -27,7 +27,7 @@ final class SequenceOperator implements Operator {
 
   SequenceOperator(List<Plan.Stage> list, Operator... operators) {
     plan = list;
- stages = list.toArray(Plan.Stage[]::new);
+    stages = list.toArray(Plan.Stage[]::new);
     this.operators = operators;
     followers = new int[stages.length][];
     Arrays.setAll(

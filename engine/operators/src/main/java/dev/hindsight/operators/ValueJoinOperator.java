@@ -1,19 +1,19 @@
 package dev.hindsight.operators;
-import java.util.Arrays;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import dev.hindsight.functions.EqualValues;
 import dev.hindsight.functions.Evaluator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A join by {@code FILTER(a = b)}, or on a computed variable. A key that equals only itself is looked up, where the plan
- * allows that. For other keys the right side is hashed by its values. If it is too large to keep,
- * that is done piece by piece, and again for each batch.
+ * A join by {@code FILTER(a = b)}, or on a computed variable. A key that equals only itself is
+ * looked up, where the plan allows that. For other keys the right side is hashed by its values. If
+ * it is too large to keep, that is done piece by piece, and again for each batch.
  */
 final class ValueJoinOperator implements Operator {
   /** A piece takes no more than this part of the run's memory. */
@@ -31,7 +31,7 @@ final class ValueJoinOperator implements Operator {
 
   ValueJoinOperator(Plan.ValueJoin plan) {
     this.plan = plan;
- isExact = plan.leftKeys().isEmpty();
+    isExact = plan.leftKeys().isEmpty();
     right = Operators.compile(plan.right());
     leftKeys = plan.leftKeys().stream().map(Evaluator::memoized).toList();
     rightKeys = plan.rightKeys().stream().map(Evaluator::memoized).toList();
@@ -71,7 +71,8 @@ final class ValueJoinOperator implements Operator {
     if (sought.size() == 0) {
       return true;
     }
-    boolean sharesNothing = IntStream.of(plan.shared()).allMatch(slot -> input.column(slot) == null);
+    boolean sharesNothing =
+        IntStream.of(plan.shared()).allMatch(slot -> input.column(slot) == null);
     if (sharesNothing && run.existing(this) instanceof JoinTable whole) {
       return whole.join(run, sought, unhashed);
     }

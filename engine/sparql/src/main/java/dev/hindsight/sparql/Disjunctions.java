@@ -1,5 +1,4 @@
 package dev.hindsight.sparql;
-import java.util.function.Predicate;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -7,6 +6,7 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +40,8 @@ record Disjunctions(FilterSeeds seeds) {
       return input;
     }
     JoinGraph joins = new JoinGraph(input);
-    List<Expression> movable = conditions.stream()
+    List<Expression> movable =
+        conditions.stream()
             .filter(it -> it.isDeterministic() && !it.hasExists() && readsOnlyOwn.test(it))
             .toList();
     for (Expression condition : movable) {
@@ -101,7 +102,9 @@ record Disjunctions(FilterSeeds seeds) {
         .anyMatch(
             test -> {
               FilterSeeds.Choice choice = seeds.choiceOf(test, input);
-              return choice == null ? links(test, input, joins) : joins.isScanned(choice.variable());
+              return choice == null
+                  ? links(test, input, joins)
+                  : joins.isScanned(choice.variable());
             });
   }
 

@@ -1,6 +1,4 @@
 package dev.hindsight.sparql;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -8,11 +6,12 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.functions.EqualValues;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the optimizer a way to look up the values that a filter would otherwise scan for.
@@ -226,7 +225,7 @@ final class FilterSeeds {
       case Algebra.Minus it ->
           new Algebra.Minus(joinedDeeply(it.left(), variable, values), it.right());
       case Algebra.Extend it when it.slot() != variable.slot() ->
- new Algebra.Extend(joinedDeeply(it.input(), variable, values), it.slot(), it.value());
+          new Algebra.Extend(joinedDeeply(it.input(), variable, values), it.slot(), it.value());
       case Algebra.Join it -> {
         List<Algebra> inputs = new ArrayList<>(it.inputs());
         inputs.sort(Comparator.comparing(input -> !(input instanceof Algebra.Triple)));

@@ -116,8 +116,6 @@ final class Patterns {
     return conditions;
   }
 
-  
-
   private Algebra unfiltered(ElementGroup group) {
     List<Algebra> joined = new ArrayList<>();
     Expressions binds = new Expressions(names);
@@ -152,7 +150,7 @@ final class Patterns {
     Expressions filters = new Expressions(names, left, input);
     List<Expression> conditions = conditions(group, filters);
     Algebra seeded = new FilterSeeds(names).seedOptional(input, conditions);
- return new Algebra.LeftJoin(left, filters.prepare(seeded), conditions);
+    return new Algebra.LeftJoin(left, filters.prepare(seeded), conditions);
   }
 
   Algebra values(List<Var> variables, List<Binding> rows) {

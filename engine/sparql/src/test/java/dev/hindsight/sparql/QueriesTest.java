@@ -105,7 +105,14 @@ class QueriesTest {
             false,
             "?z = :a",
             false,
-            "?y = :a || ?x = :a", true, "?y = :a || ?z = :a", false, "STR(?x) = 'urn:a'", true, "STR(?y) = 'urn:a'", false)
+            "?y = :a || ?x = :a",
+            true,
+            "?y = :a || ?z = :a",
+            false,
+            "STR(?x) = 'urn:a'",
+            true,
+            "STR(?y) = 'urn:a'",
+            false)
         .forEach(
             (condition, seeded) -> {
               Shape shape =

@@ -35,7 +35,8 @@ record Block(int id, List<Item> items, Slots hidden) {
         && repeatable()
         && items.stream()
             .anyMatch(
-                item -> item.operation() instanceof Operation.Assign(int slot, _) && keys.has(slot));
+                item ->
+                    item.operation() instanceof Operation.Assign(int slot, _) && keys.has(slot));
   }
 
   /** The variables that it reads from the rows before it. */

@@ -11,8 +11,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes ORDER BY with LIMIT down through DISTINCT and GROUP BY, as a {@link Plan.Cutoff} on the rows
- * below them. A sort of plain rows makes its own.
+ * Takes ORDER BY with LIMIT down through DISTINCT and GROUP BY, as a {@link Plan.Cutoff} on the
+ * rows below them. A sort of plain rows makes its own.
  *
  * <pre>
  * limit 20                           limit 20
@@ -53,7 +53,8 @@ final class Cutoffs {
       boolean isOutermost = distinct == null && keys.isEmpty() && needed == Long.MAX_VALUE;
       if (modifier instanceof Algebra.Window && isOutermost) {
         needed = SubqueryModifiers.below(modifier, RowDemand.all(Slots.NONE, false)).rows();
-      } else if (modifier instanceof Algebra.Distinct(Algebra.Project(_, var slots)) && distinct == null) {
+      } else if (modifier instanceof Algebra.Distinct(Algebra.Project(_, var slots))
+          && distinct == null) {
         distinct = Slots.of(slots);
       } else if (modifier instanceof Algebra.Order order) {
         keys = order.keys();
@@ -71,8 +72,11 @@ final class Cutoffs {
     }
   }
 
-  /** Says whether the sorted rows are groups, none of which is dropped, and takes the order there. */
-  private boolean noteGroups(Block sorted, Algebra.SortKey key, @Nullable Slots distinct, int needed) {
+  /**
+   * Says whether the sorted rows are groups, none of which is dropped, and takes the order there.
+   */
+  private boolean noteGroups(
+      Block sorted, Algebra.SortKey key, @Nullable Slots distinct, int needed) {
     if (sorted.items().isEmpty()
         || !(sorted.items().getFirst().operation() instanceof Operation.Subquery inner)) {
       return false;
@@ -81,7 +85,8 @@ final class Cutoffs {
     Expression value = key.value();
     for (Item item : sorted.items().subList(1, sorted.items().size()).reversed()) {
       // Binding a variable again may drop rows.
-      if (!(item.operation() instanceof Operation.Assign(int slot, var assigned)) || bound.has(slot)) {
+      if (!(item.operation() instanceof Operation.Assign(int slot, var assigned))
+          || bound.has(slot)) {
         return false;
       }
       bound = bound.with(slot);
@@ -104,7 +109,9 @@ final class Cutoffs {
     boolean isOfKeys =
         value.isDeterministic() && identity.containsAll(Slots.of(value.slots().boxed().toList()));
     Expression sortedBy = isOfKeys ? value : ofRows;
-    if (sortedBy == null || identity.isEmpty() || (distinct != null && !distinct.containsAll(identity))) {
+    if (sortedBy == null
+        || identity.isEmpty()
+        || (distinct != null && !distinct.containsAll(identity))) {
       return false;
     }
     Algebra.SortKey below = new Algebra.SortKey(sortedBy, key.descending());
@@ -118,7 +125,8 @@ final class Cutoffs {
    * The argument of an aggregate that gives the first value in the order, if that is the value and
    * the only aggregate. A group's other rows then count for nothing.
    */
-  private static @Nullable Expression extremeOf(Algebra.Group group, Expression value, boolean descending) {
+  private static @Nullable Expression extremeOf(
+      Algebra.Group group, Expression value, boolean descending) {
     if (group.aggregates().size() != 1) {
       return null;
     }

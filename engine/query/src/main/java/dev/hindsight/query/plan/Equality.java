@@ -1,9 +1,9 @@
 package dev.hindsight.query.plan;
-import java.util.List;
-import dev.hindsight.algebra.Operand;
 
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.functions.LanguageTags;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

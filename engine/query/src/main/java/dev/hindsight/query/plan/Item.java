@@ -1,6 +1,7 @@
 package dev.hindsight.query.plan;
-import dev.hindsight.operators.Plan;
+
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.operators.Plan;
 
 /**
  * One operation of a block, and what must come before it.

@@ -1,8 +1,4 @@
 package dev.hindsight.query.plan;
-import dev.hindsight.core.Release;
-import dev.hindsight.operators.Shortcut;
-import java.util.EnumSet;
-import java.util.Set;
 
 import static dev.hindsight.operators.Plan.Stage.uncounted;
 import static java.util.Objects.requireNonNull;
@@ -14,10 +10,13 @@ import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.Release;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.fragment.Fragment;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,12 @@ public final class PlanBuilder {
    * @param shortcuts those that are built into it, so that every run takes them
    */
   public record Built(
-      Plan plan, int slots, boolean readsCopy, boolean restricted, boolean asksStores, Set<Shortcut> shortcuts) {}
+      Plan plan,
+      int slots,
+      boolean readsCopy,
+      boolean restricted,
+      boolean asksStores,
+      Set<Shortcut> shortcuts) {}
 
   private final Choices choices;
   private final Sources sources;
@@ -119,7 +123,12 @@ public final class PlanBuilder {
             Bound.NOTHING,
             new RowDemand(Slots.of(outline.shape().outputs()), false, Long.MAX_VALUE, true));
     return new Built(
-        plan, builder.slots, builder.readsCopy, builder.restricted, builder.asksStores, builder.shortcuts);
+        plan,
+        builder.slots,
+        builder.readsCopy,
+        builder.restricted,
+        builder.asksStores,
+        builder.shortcuts);
   }
 
   Plan block(Block block, Bound entry, RowDemand demand) {

@@ -8,7 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans what runs on its own and is then joined: subqueries, with their modifiers, and SERVICE. */
 record SubqueryPlans(
-    PlanBuilder builder, Sources sources, PlanBuilder.Mode mode, Leaves leaves, int keySlot, Cutoffs cutoffs) {
+    PlanBuilder builder,
+    Sources sources,
+    PlanBuilder.Mode mode,
+    Leaves leaves,
+    int keySlot,
+    Cutoffs cutoffs) {
   /** A subquery, joined to the rows before it. */
   Plan joined(
       Item item,
@@ -75,7 +80,9 @@ record SubqueryPlans(
                 service,
                 new Leaves.ServiceUse(true, needed, demand.forgets(), demand.live()::has)));
       }
-      return cutoffs.around(subquery, builder.block(subquery.body(), new Bound(given, given, given.isEmpty()), demand));
+      return cutoffs.around(
+          subquery,
+          builder.block(subquery.body(), new Bound(given, given, given.isEmpty()), demand));
     }
     Algebra modifier = subquery.modifiers().get(depth);
     RowDemand below = SubqueryModifiers.below(modifier, demand);

@@ -138,7 +138,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
                 return true;
               });
       plan.built().shortcuts().forEach(this::took);
- sink.took(shortcuts());
+      sink.took(shortcuts());
       return stats(true);
     } catch (Left left) {
       return stats(left.overtaken);

@@ -132,16 +132,11 @@ record JoinPieces(Random random) {
       case "%known" ->
           pick(
               "VALUES ?k { %node %node :absent }",
-              "VALUES ?k { %node UNDEF }",
-              "?k %edge %node .",
-              "{ BIND(%node AS ?k) }");
+              "VALUES ?k { %node UNDEF }", "?k %edge %node .", "{ BIND(%node AS ?k) }");
       case "%equality" ->
           pick(
               "%bound = %node",
-              "%node = %bound",
-              "%bound IN (%node, %node)",
-              "STR(%bound) = %text",
-              "%var = %node");
+              "%node = %bound", "%bound IN (%node, %node)", "STR(%bound) = %text", "%var = %node");
       case "%text" -> "'" + World.node(random.nextInt(World.LINKED)).text() + "'";
       case "%computed" -> pick("?w * 2", "?w + 1", "IF(?w > 1, ?w, ?none)", "STRLEN(STR(?w))");
       case "%counting" ->

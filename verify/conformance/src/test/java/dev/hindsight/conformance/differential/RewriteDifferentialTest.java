@@ -1,9 +1,9 @@
 package dev.hindsight.conformance.differential;
-import dev.hindsight.algebra.Algebra;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.algebra.Algebra;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -84,7 +84,8 @@ class RewriteDifferentialTest {
     if (taken.containsKey(RewriteForm.LOOK_UPS)) {
       assertTrue(tallies.containsKey(SPLIT) && tallies.containsKey(SPELLED), tallies::toString);
     }
-    taken.forEach((form, own) ->
+    taken.forEach(
+        (form, own) ->
             assertTrue(own.keySet().containsAll(form.shortcuts), form + " took only " + own));
   }
 

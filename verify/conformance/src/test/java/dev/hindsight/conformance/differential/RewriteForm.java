@@ -115,7 +115,6 @@ enum RewriteForm {
       "SELECT DISTINCT ?a ?k %from { %sorted %where } ORDER BY %key ?k ?a %page",
       "SELECT DISTINCT ?d %from { %where %sorted } ORDER BY %key ?d %page",
       "SELECT ?a ?k (%aggregate AS ?n) %from { %sorted %where } GROUP BY ?a ?k ORDER BY %key ?k ?a %page",
-      
       "SELECT (?k AS ?j) (COUNT(*) AS ?n) %from { %sorted %join } GROUP BY ?k HAVING(COUNT(*) > 2) ORDER BY ?j %page",
       "SELECT DISTINCT (?k AS ?j) %from { %sorted %join } GROUP BY ?k ?b ORDER BY DESC(?j) %page",
       "SELECT ?d (MAX(?k) AS ?n) %from { %sorted %where } GROUP BY ?d ORDER BY DESC(?n) ?d %page",
