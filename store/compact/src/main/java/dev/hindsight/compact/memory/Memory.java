@@ -23,7 +23,12 @@ public final class Memory {
 
   /** The field of some width that starts so many bits after an address. */
   public static long bits(long address, long bit, int width) {
-    return (word(address + (bit >>> 3)) >>> (bit & 7)) & ((1L << width) - 1);
+    return bitsFrom(address, bit) & ((1L << width) - 1);
+  }
+
+  /** At least {@link #MAX_WIDTH} bits, from so many bits after an address on. */
+  public static long bitsFrom(long address, long bit) {
+    return word(address + (bit >>> 3)) >>> (bit & 7);
   }
 
   /**

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 public final class Chunk {
   static final int NO_MEMBER = -1;
 
-  /** How many values of a short list are written at a time. */
-  static final int AT_ONCE = 4;
-
   private static final int CHANGES_PER_MARK_WORD = 2;
   private static final int LEAST_MARK_WORDS = 4;
 
@@ -50,9 +47,7 @@ public final class Chunk {
   private final Codebook values;
   private final @Nullable ListStarts starts;
   private final LongLists longLists;
-  private final long fields;
-  private final int width;
-  private final int memberWidth;
+  private final RowFields rowFields;
 
   /** 1 if code 0 means no row, and otherwise 0. */
   private final int bias;
@@ -86,10 +81,10 @@ public final class Chunk {
     keys = new KeyDirectory(blob, header);
     values = Codebook.read(blob, header);
     bias = header.natural();
-    fields = blob.address() + header.number();
+    long fields = blob.address() + header.number();
     starts = header.bool() ? ListStarts.read(blob, header) : null;
-    memberWidth = rowSources.codes().width();
-    width = values.width() + memberWidth;
+    int memberWidth = rowSources.codes().width();
+    rowFields = new RowFields(fields, values.width() + memberWidth, memberWidth);
     longLists = new LongLists(fields, values.width(), memberWidth);
   }
 
@@ -100,6 +95,7 @@ public final class Chunk {
     long[] words = marks;
     return keys.first
         + values.base()
+        + rowFields.width()
         + (starts == null ? 0 : starts.width())
         + (words == null ? 0 : words.length);
   }
@@ -115,7 +111,7 @@ public final class Chunk {
       return 0;
     }
     if (starts == null) {
-      return (1L << Integer.SIZE | slot) & ((bias - 1 - (field(slot) >>> memberWidth)) >> 63);
+      return (1L << Integer.SIZE | slot) & ((bias - 1L - rowFields.code(slot)) >> 63);
     }
     long list = starts.get(slot);
     return list & (-(list >>> Integer.SIZE) >> 63);
@@ -128,7 +124,7 @@ public final class Chunk {
 
   /** Where {@link #first} will read. */
   long addressOfList(long list) {
-    return fields + (bitOf(list) >>> 3);
+    return rowFields.address() + (bitOf(list) >>> 3);
   }
 
   int count(long list) {
@@ -148,7 +144,7 @@ public final class Chunk {
   }
 
   /**
-   * Finds the list, the first value and the length of each of some keys.
+   * Finds the list and the length of each of some keys, and the first value if there is one.
    *
    * @param warmed so many keys' reads are first made together at each step, so that misses overlap
    * @return a sum of those reads
@@ -168,9 +164,7 @@ public final class Chunk {
       }
       sum += Memory.touch(addresses, warmed);
     }
-    for (int i = 0; i < size; i++) {
-      counts[i] = keys.slotOf(someKeys[i]);
-    }
+    keys.slotsOf(someKeys, size, counts);
     for (int i = 0; i < warmed; i++) {
       addresses[i] = addressOfSlot(counts[i]);
     }
@@ -179,28 +173,47 @@ public final class Chunk {
       readSingles(size, lists, firsts, counts);
       return sum;
     }
-    for (int i = 0; i < size; i++) {
-      lists[i] = list(counts[i]);
+    starts.getAll(counts, size, lists);
+    for (int i = 0; i < warmed; i++) {
       addresses[i] = addressOfList(lists[i]);
     }
     sum += Memory.touch(addresses, warmed);
-    for (int i = 0; i < size; i++) {
-      firsts[i] = lists[i] == 0 ? 0 : first(lists[i]);
-      counts[i] = count(lists[i]);
-    }
+    readFirsts(size, lists, firsts, counts);
     return sum;
+  }
+
+  private void readFirsts(int size, long[] lists, int[] firsts, int[] counts) {
+    int lengths = 0;
+    for (int i = 0; i < size; i++) {
+      firsts[i] = (int) lists[i];
+      counts[i] = (int) (lists[i] >>> Integer.SIZE);
+      lengths |= counts[i];
+    }
+    int offset = values.offset();
+    rowFields.gather(offset - bias, firsts, 0, size);
+    for (int i = 0; lengths >= LongLists.LEAST_ROWS && i < size; i++) {
+      if (isLong(lists[i])) {
+        counts[i] = longLists.count(bitOf(lists[i]));
+        firsts[i] = longLists.first(bitOf(lists[i])) + offset;
+      }
+    }
+    values.finishDecodingSome(firsts, counts, size);
   }
 
   /** The counts hold the slots until then. */
   private void readSingles(int size, long[] lists, int[] firsts, int[] counts) {
     for (int i = 0; i < size; i++) {
+      firsts[i] = Math.max(0, counts[i]);
+    }
+    int offset = values.offset();
+    rowFields.gather(offset - bias, firsts, 0, size);
+    for (int i = 0; i < size; i++) {
       int slot = counts[i];
-      int code = (int) (field(Math.max(0, slot)) >>> memberWidth) - bias;
-      int present = ~(code | slot) >> 31;
+      int present = ~((firsts[i] - offset) | slot) >> 31;
       lists[i] = (1L << Integer.SIZE | slot) & present;
-      firsts[i] = values.number(code & present) & present;
       counts[i] = -present;
     }
+    values.finishDecodingSome(firsts, counts, size);
   }
 
   /** Whether it can {@link #readStarts}. */
@@ -218,62 +231,35 @@ public final class Chunk {
     return values.number(
         isLong(list)
             ? longLists.first(bitOf(list))
-            : (int) (field((int) list) >>> memberWidth) - bias);
+            : rowFields.code((int) list) - bias);
   }
 
   /** Writes the values of a list from an index on, and their members' codes if those are wanted. */
   void read(long list, int index, int[] into, int @Nullable [] memberCodes, int from, int to) {
     if (isLong(list)) {
-      longLists.read(bitOf(list), index, into, memberCodes, from, to);
-      values.decode(into, from, to);
+      longLists.read(bitOf(list), index, values.offset(), into, memberCodes, from, to);
+      values.finishDecoding(into, from, to);
     } else {
       readFields((int) list + index, into, memberCodes, from, to);
     }
   }
 
-  /**
-   * Writes the values of a list that is neither empty nor long, and a row's number beside each. It
-   * writes {@link #AT_ONCE} at a time, which is quicker than a mispredicted branch for each list,
-   * so there must be room for a few more.
-   */
-  void readShort(long list, int[] into, int[] rowsInto, int row, int from) {
-    int first = (int) list;
-    int last = first + (int) (list >>> Integer.SIZE) - 1;
-    int at = from;
-    do {
-      into[at] = valueOf(first);
-      into[at + 1] = valueOf(Math.min(last, first + 1));
-      into[at + 2] = valueOf(Math.min(last, first + 2));
-      into[at + 3] = valueOf(Math.min(last, first + 3));
-      rowsInto[at] = rowsInto[at + 1] = rowsInto[at + 2] = rowsInto[at + 3] = row;
-      at += AT_ONCE;
-      first += AT_ONCE;
-    } while (first <= last);
-  }
-
-  private int valueOf(int field) {
-    return values.number((int) (field(field) >>> memberWidth) - bias);
-  }
-
   /** Like {@link #read}, for neighbouring fields that all are rows. */
   void readFields(int first, int[] into, int @Nullable [] memberCodes, int from, int to) {
-    for (int at = from; at < to; at++) {
-      into[at] = valueOf(first + at - from);
-    }
+    rowFields.read(first, values.offset() - bias, into, from, to);
+    values.finishDecoding(into, from, to);
     for (int at = from; memberCodes != null && at < to; at++) {
-      memberCodes[at] = (int) field(first + at - from) & ((1 << memberWidth) - 1);
+      memberCodes[at] = rowFields.member(first + at - from);
     }
   }
 
-  /** The same for any fields, whose numbers are where their values go. */
+  /** Like {@link #read}, for any rows' fields, whose numbers are where their values go. */
   void gatherFields(int[] into, int @Nullable [] memberCodes, int from, int to) {
     for (int at = from; memberCodes != null && at < to; at++) {
-      memberCodes[at] = (int) field(into[at]) & ((1 << memberWidth) - 1);
+      memberCodes[at] = rowFields.member(into[at]);
     }
-    for (int at = from; at < to; at++) {
-      into[at] = (int) (field(into[at]) >>> memberWidth) - bias;
-    }
-    values.decode(into, from, to);
+    rowFields.gather(values.offset() - bias, into, from, to);
+    values.finishDecoding(into, from, to);
   }
 
   /** The member's code of the row with a value in a list, or {@link #NO_MEMBER}. */
@@ -293,14 +279,7 @@ public final class Chunk {
     if (isLong(list)) {
       return longLists.find(bitOf(list), code);
     }
-    long wanted = (long) code + bias;
-    int low = (int) list;
-    for (int size = (int) (list >>> Integer.SIZE); size > 1; size -= size >>> 1) {
-      low +=
-          (size >>> 1) & (int) (((field(low + (size >>> 1)) >>> memberWidth) - wanted - 1) >> 63);
-    }
-    long field = field(low);
-    return field >>> memberWidth == wanted ? (int) field & ((1 << memberWidth) - 1) : NO_MEMBER;
+    return rowFields.find((int) list, (int) (list >>> Integer.SIZE), (long) code + bias);
   }
 
   int find(long pair) {
@@ -312,11 +291,7 @@ public final class Chunk {
   }
 
   private long bitOf(long list) {
-    return (long) (int) list * width;
-  }
-
-  private long field(int index) {
-    return Memory.bits(fields, (long) index * width, width);
+    return (long) (int) list * rowFields.width();
   }
 
   boolean hasLoudChanges() {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class ChunkRows {
   private static final int KEYS_AT_A_TIME = 256;
   private static final int MOST_WALKED = 256;
+  private static final int AT_ONCE = 4;
   private static final int ROWS_PER_TESTED_KEY = 3;
 
   private Chunk chunk;
@@ -155,7 +156,7 @@ final class ChunkRows {
       long next = key == ShardView.ANY ? 0 : listAtHand();
       slot++;
       int length = (int) (next >>> Integer.SIZE);
-      if (length >= LongLists.LEAST_ROWS || length + Chunk.AT_ONCE > to - at) {
+      if (length >= LongLists.LEAST_ROWS || length + AT_ONCE > to - at) {
         list = next;
         index = 0;
         count = chunk.count(next);
@@ -170,7 +171,7 @@ final class ChunkRows {
         values[at + i + 1] = (int) next + i + 1;
         values[at + i + 2] = (int) next + i + 2;
         values[at + i + 3] = (int) next + i + 3;
-        i += Chunk.AT_ONCE;
+        i += AT_ONCE;
       } while (i < length);
       at += length;
     }

@@ -36,17 +36,26 @@ record Codebook(int base, long windows, int count, int shift, int width) {
         : Memory.intAt(windows, code >>> shift) + (code & ((1 << shift) - 1));
   }
 
-  /** Replaces some codes with their numbers. */
-  void decode(int[] codes, int from, int to) {
-    if (windows == 0) {
-      for (int i = from; i < to; i++) {
-        codes[i] += base;
-      }
-      return;
+  /** What to add to codes as they are read. With just one window, that makes them numbers. */
+  int offset() {
+    return windows == 0 ? base : 0;
+  }
+
+  /** Makes numbers of some codes to which the {@link #offset} has been added. */
+  void finishDecoding(int[] codes, int from, int to) {
+    long starts = windows;
+    int bits = shift;
+    for (int i = starts == 0 ? to : from; i < to; i++) {
+      codes[i] = Memory.intAt(starts, codes[i] >>> bits) + (codes[i] & ((1 << bits) - 1));
     }
-    for (int i = from; i < to; i++) {
-      codes[i] = number(codes[i]);
+  }
+
+  /** Like {@link #finishDecoding}, where anything may stand for a code whose count is 0. */
+  void finishDecodingSome(int[] codes, int[] counts, int size) {
+    for (int i = windows == 0 ? size : 0; i < size; i++) {
+      codes[i] &= -counts[i] >> 31;
     }
+    finishDecoding(codes, 0, size);
   }
 
   /** A number's code, which may be one that no row has; or a negative one if it can have none. */

@@ -33,7 +33,7 @@ final class GapSums {
 
   /** The sum of the gaps of the fields from a bit on, each of which lies above a member's code. */
   static int of(long address, long bit, int width, int memberWidth) {
-    long gaps = Memory.word(address + (bit >>> 3)) >>> (bit & 7) >>> memberWidth;
+    long gaps = Memory.bitsFrom(address, bit) >>> memberWidth;
     long mask = ONES[width] * ((1L << (width - memberWidth)) - 1);
     long sums = ((gaps & mask) + ((gaps >>> width) & mask)) * ONES[width];
     return (int) ((sums >>> ((FIELDS[width] - 2) * width)) & ((1L << (2 * width)) - 1));

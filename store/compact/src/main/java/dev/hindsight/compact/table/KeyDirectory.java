@@ -51,13 +51,39 @@ final class KeyDirectory {
       return distance;
     }
     if (kind == BITMAP) {
-      long word = wordOf(distance / IDS_PER_WORD);
-      int bit = distance % IDS_PER_WORD;
-      return rank(word, bit) | (((int) (word >>> bit) & 1) - 1);
+      return slotIn(wordOf(distance / IDS_PER_WORD), distance % IDS_PER_WORD);
     }
     int end = bucketStart((distance >>> shift) + 1);
     int slot = search(distance, end);
     return slot < end && lowOf(slot) == (distance & ((1 << shift) - 1)) ? slot : -1;
+  }
+
+  /** Writes the {@linkplain #slotOf slots} of some keys. */
+  void slotsOf(int[] keys, int count, int[] into) {
+    int least = first;
+    int ids = span;
+    long words = address;
+    if (kind == DIRECT) {
+      for (int i = 0; i < count; i++) {
+        int distance = keys[i] - least;
+        into[i] = distance | ((distance | (ids - 1 - distance)) >> 31);
+      }
+    } else if (kind == BITMAP) {
+      for (int i = 0; i < count; i++) {
+        int distance = keys[i] - least;
+        int outside = (distance | (ids - 1 - distance)) >> 31;
+        int number = (distance & ~outside) / IDS_PER_WORD;
+        into[i] = outside | slotIn(Memory.word(words + (long) Long.BYTES * number), distance - number * IDS_PER_WORD);
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        into[i] = slotOf(keys[i]);
+      }
+    }
+  }
+
+  private static int slotIn(long word, int bit) {
+    return rank(word, bit) | (((int) (word >>> bit) & 1) - 1);
   }
 
   /** How many cache misses in turn {@link #slotOf} may have. */

@@ -56,6 +56,14 @@ record ListStarts(long lines, long spilled, int width, int perLine, long inverse
     return (long) (((int) (both >>> width) & mask) - start) << Integer.SIZE | (base + start);
   }
 
+  /** Writes the lists of some slots, and 0 for one that is negative or has no rows. */
+  void getAll(int[] slots, int count, long[] lists) {
+    for (int i = 0; i < count; i++) {
+      long list = get(Math.max(0, slots[i]));
+      lists[i] = list & (-(list >>> Integer.SIZE) >> 63) & ~(slots[i] >> 31);
+    }
+  }
+
   /** Writes the starts of some neighbouring slots, and then the end of the last. */
   void read(int slot, int[] into, int count) {
     int number = lineOf(slot);

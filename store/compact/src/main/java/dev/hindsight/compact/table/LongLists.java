@@ -31,8 +31,8 @@ record LongLists(long address, int codeWidth, int memberWidth) {
     return Memory.widthOf((long) count * (codeWidth + memberWidth)) + WIDTH_BITS;
   }
 
-  /** Writes the codes of some rows, and their members' codes if those are wanted. */
-  void read(long list, int index, int[] codes, int @Nullable [] members, int from, int to) {
+  /** Writes the codes of some rows with an offset added, and their members' codes if those are wanted. */
+  void read(long list, int index, int offset, int[] codes, int @Nullable [] members, int from, int to) {
     int count = count(list);
     int placeWidth = placeWidth(count);
     long rows = list + COUNT_BITS + (long) Math.ceilDiv(count, BLOCK) * (codeWidth + placeWidth);
@@ -51,10 +51,28 @@ record LongLists(long address, int codeWidth, int memberWidth) {
       for (int i = at; members != null && i < end; i++) {
         members[i] = (int) Memory.bits(address, bit + (long) (i - at) * width, width) & memberMask;
       }
-      for (; at < end; at++, bit += width) {
-        code += 1 + (int) (Memory.bits(address, bit, width) >>> memberWidth);
-        codes[at] = code;
-      }
+      addGaps(code + offset, bit + memberWidth, width, codes, at, end);
+      at = end;
+    }
+  }
+
+  /** Writes the codes that follow one, four at a time like {@link RowFields#read}. */
+  private void addGaps(int before, long firstGap, int width, int[] codes, int from, int to) {
+    long start = address;
+    int mask = (int) ((1L << (width - memberWidth)) - 1);
+    int code = before;
+    long bit = firstGap;
+    int at = from;
+    for (int end = 2 * width > Memory.MAX_WIDTH ? from : to - 3; at < end; at += 4, bit += 4L * width) {
+      long low = Memory.bitsFrom(start, bit);
+      long high = Memory.bitsFrom(start, bit + 2L * width);
+      codes[at] = code += 1 + ((int) low & mask);
+      codes[at + 1] = code += 1 + ((int) (low >>> width) & mask);
+      codes[at + 2] = code += 1 + ((int) high & mask);
+      codes[at + 3] = code += 1 + ((int) (high >>> width) & mask);
+    }
+    for (; at < to; at++, bit += width) {
+      codes[at] = code += 1 + ((int) Memory.bitsFrom(start, bit) & mask);
     }
   }
 

@@ -87,15 +87,23 @@ public final class Probes implements ShardView.Stretch {
     makeRoom(endRow - from);
     boolean valued = valueColumn != null || value != ANY;
     int count = 0;
-    for (int row = from; row < endRow; row++) {
+    int[] ownKeys = keys;
+    int[] ownValues = values;
+    int[] ofRows = entries;
+    int leastValue = valued ? 1 : 0;
+    for (int row = from, end = endRow, lastKey = 0, lastValue = 0; row < end; row++) {
       int ownKey = keyColumn == null ? key : keyColumn[row];
       int ownValue = valueColumn == null ? value : valueColumn[row];
-      boolean known = ownKey > 0 && (!valued || ownValue > 0);
-      if (known && (count == 0 || keys[count - 1] != ownKey || values[count - 1] != ownValue)) {
-        keys[count] = ownKey;
-        values[count++] = ownValue;
+      if (ownKey <= 0 || ownValue < leastValue) {
+        ofRows[row - from] = -1;
+        continue;
       }
-      entries[row - from] = known ? count - 1 : -1;
+      // Whether a row repeats the one before is hard to predict, so it is written either way.
+      int difference = (ownKey ^ lastKey) | (ownValue ^ lastValue);
+      ownKeys[count] = lastKey = ownKey;
+      ownValues[count] = lastValue = ownValue;
+      count += -difference >>> 31;
+      ofRows[row - from] = count - 1;
     }
     if (count == 0 || !lookUpTogether(in, count, valued, size >= MANY_ROWS)) {
       lookUpApart(in, count, valued);
@@ -172,7 +180,7 @@ public final class Probes implements ShardView.Stretch {
   }
 
   private int holds(int entry) {
-    boolean isFirst = firstValues[entry] == values[entry];
+    boolean isFirst = firstValues[entry] == values[entry] && lists[entry] != 0;
     firstValues[entry] = values[entry];
     if (lists[entry] >>> Integer.SIZE > 1 && !isFirst) {
       return chunks[entry].findCode(lists[entry], codeOf(chunks[entry], values[entry]))
@@ -244,7 +252,7 @@ public final class Probes implements ShardView.Stretch {
   /** See {@link ShardView.Cursor#readMatches}. */
   void readMatches(int row, int index, int[] into, int from, int to) {
     int entry = entries[row - firstRow];
-    if (index == 0 && to - from == 1) {
+    if (counts[entry] == 1 && to > from) {
       into[from] = firstValues[entry];
     } else {
       chunks[entry].read(lists[entry], index, into, null, from, to);
@@ -277,29 +285,25 @@ public final class Probes implements ShardView.Stretch {
 
   @Override
   public int read(int @Nullable [] into, int[] rows, int from) {
+    int[] ofRows = entries;
+    int[] lengths = counts;
+    int[] firsts = firstValues;
     int at = from;
     int limit = from + mostMatches;
     int sought = 0;
     int found = 0;
-    // Where it is negative, no list is read a few values at once.
-    int roomy =
-        into == null || values[0] != ANY || 2 * mostMatches < 3 * (stretchEnd - stretchStart)
-            ? -1
-            : Math.min(into.length, rows.length) - Chunk.AT_ONCE;
-    for (int row = stretchStart, previous = -1, own = 0; row < stretchEnd; row++) {
-      int entry = entries[row - firstRow];
-      int isNew = Integer.signum(entry - previous);
+    // Where most lists are longer, one with a single value is not worth a branch.
+    int fewest = 2 * mostMatches > 3 * (stretchEnd - stretchStart) && values[0] == ANY ? 0 : 1;
+    for (int row = stretchStart, first = firstRow, end = stretchEnd, previous = -1, own = 0; row < end; row++) {
+      int entry = ofRows[row - first];
+      int isNew = (previous - entry) >>> 31;
       previous = entry;
-      int count = counts[entry];
-      if (into != null && count > 0 && count < LongLists.LEAST_ROWS && at + count <= roomy) {
-        own = count;
-        chunks[entry].readShort(lists[entry], into, rows, row, at);
-      } else if (count >>> 1 == 0 && at < limit) {
+      if (lengths[entry] >>> fewest == 0 && at < limit) {
         // Whether a row has its one match is hard to predict, so it is written either way.
-        own = count;
+        own = lengths[entry];
         rows[at] = row;
         if (into != null) {
-          into[at] = firstValues[entry];
+          into[at] = firsts[entry];
         }
       } else {
         if (isNew != 0) {
@@ -307,7 +311,7 @@ public final class Probes implements ShardView.Stretch {
         } else if (into != null) {
           System.arraycopy(into, at - own, into, at, own);
         }
-        Arrays.fill(rows, at, at + own, row);
+        fill(rows, at, at + own - 1, row);
       }
       at += own;
       sought += isNew;
@@ -318,14 +322,24 @@ public final class Probes implements ShardView.Stretch {
     return at;
   }
 
+  /** Four at a time spare most short lists a mispredicted branch. */
+  private static void fill(int[] rows, int first, int last, int row) {
+    for (int at = first; at <= last; at += 4) {
+      rows[at] = row;
+      rows[Math.min(last, at + 1)] = row;
+      rows[Math.min(last, at + 2)] = row;
+      rows[Math.min(last, at + 3)] = row;
+    }
+  }
+
   private int readList(int entry, int @Nullable [] into, int at, int limit) {
     int count = Math.min(mostEach, counts[entry]);
     if (count == IRREGULAR) {
       return scanOf(entry).read(null, into, null, at, at + Math.min(mostEach, limit - at)) - at;
     }
-    if (into != null && count == 1) {
-      into[at] = firstValues[entry];
-    } else if (into != null && count > 0) {
+    if (into != null && values[entry] != ANY && count > 0) {
+      into[at] = values[entry];
+    } else if (into != null) {
       chunks[entry].read(lists[entry], 0, into, null, at, at + count);
     }
     return count;

@@ -50,7 +50,7 @@ class LongListsTest {
       int end = row + random.nextInt(codes.length - row + 1);
       int[] read = new int[end - row];
       int[] readMembers = new int[end - row];
-      lists.read(start, row, read, readMembers, 0, read.length);
+      lists.read(start, row, 0, read, readMembers, 0, read.length);
       assertArrayEquals(Arrays.copyOfRange(codes, row, end), read);
       assertArrayEquals(Arrays.copyOfRange(members, row, end), readMembers);
     }
