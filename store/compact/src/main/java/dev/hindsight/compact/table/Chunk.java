@@ -229,9 +229,7 @@ public final class Chunk {
   /** The first value of a list that is not empty. */
   int first(long list) {
     return values.number(
-        isLong(list)
-            ? longLists.first(bitOf(list))
-            : rowFields.code((int) list) - bias);
+        isLong(list) ? longLists.first(bitOf(list)) : rowFields.code((int) list) - bias);
   }
 
   /** Writes the values of a list from an index on, and their members' codes if those are wanted. */

@@ -73,7 +73,11 @@ final class KeyDirectory {
         int distance = keys[i] - least;
         int outside = (distance | (ids - 1 - distance)) >> 31;
         int number = (distance & ~outside) / IDS_PER_WORD;
-        into[i] = outside | slotIn(Memory.word(words + (long) Long.BYTES * number), distance - number * IDS_PER_WORD);
+        into[i] =
+            outside
+                | slotIn(
+                    Memory.word(words + (long) Long.BYTES * number),
+                    distance - number * IDS_PER_WORD);
       }
     } else {
       for (int i = 0; i < count; i++) {

@@ -31,8 +31,12 @@ record LongLists(long address, int codeWidth, int memberWidth) {
     return Memory.widthOf((long) count * (codeWidth + memberWidth)) + WIDTH_BITS;
   }
 
-  /** Writes the codes of some rows with an offset added, and their members' codes if those are wanted. */
-  void read(long list, int index, int offset, int[] codes, int @Nullable [] members, int from, int to) {
+  /**
+   * Writes the codes of some rows with an offset added, and their members' codes if those are
+   * wanted.
+   */
+  void read(
+      long list, int index, int offset, int[] codes, int @Nullable [] members, int from, int to) {
     int count = count(list);
     int placeWidth = placeWidth(count);
     long rows = list + COUNT_BITS + (long) Math.ceilDiv(count, BLOCK) * (codeWidth + placeWidth);
@@ -63,7 +67,9 @@ record LongLists(long address, int codeWidth, int memberWidth) {
     int code = before;
     long bit = firstGap;
     int at = from;
-    for (int end = 2 * width > Memory.MAX_WIDTH ? from : to - 3; at < end; at += 4, bit += 4L * width) {
+    for (int end = 2 * width > Memory.MAX_WIDTH ? from : to - 3;
+        at < end;
+        at += 4, bit += 4L * width) {
       long low = Memory.bitsFrom(start, bit);
       long high = Memory.bitsFrom(start, bit + 2L * width);
       codes[at] = code += 1 + ((int) low & mask);

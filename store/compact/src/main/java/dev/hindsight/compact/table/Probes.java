@@ -26,9 +26,21 @@ public final class Probes implements ShardView.Stretch {
   /** So many look-ups in one chunk bring most of it into the cache. */
   private static final int MANY_ROWS = 2048;
 
+  private static final int LEAST_KEYS_PER_CHUNK = 8;
+
+  /** Those entries that lie in one chunk. */
+  private static final class Share {
+    final int[] entries = new int[MOST];
+    final int[] keys = new int[MOST];
+    final long[] lists = new long[MOST];
+    final int[] firsts = new int[MOST];
+    final int[] counts = new int[MOST];
+  }
+
   private final Visibility visibility;
   private final Supplier<TableScan> scans;
   private @Nullable Table table;
+  private @Nullable Share share;
 
   // By entry, which is a key and perhaps the one value that is wanted. Equal neighbours share one.
   private int[] keys = {};
@@ -110,30 +122,91 @@ public final class Probes implements ShardView.Stretch {
     }
   }
 
-  /** Keys of one chunk, as those of a scan mostly are, need few steps each. */
+  /** Keys that lie in a few chunks need few steps each, a chunk at a time. */
   private boolean lookUpTogether(Table in, int count, boolean valued, boolean isCached) {
+    int[] ownKeys = keys;
     int least = Integer.MAX_VALUE;
     int most = 0;
     for (int entry = 0; entry < count; entry++) {
-      least = Math.min(least, keys[entry]);
-      most = Math.max(most, keys[entry]);
+      least = Math.min(least, ownKeys[entry]);
+      most = Math.max(most, ownKeys[entry]);
     }
-    int index = in.indexOf(Pairs.of(least, 0));
-    Chunk chunk = in.chunks[index];
-    if (!in.reaches(index, most) || !visibility.seesAll(chunk)) {
+    int first = in.indexOf(Pairs.of(least, 0));
+    int last = in.reaches(first, most) ? first : in.indexOf(Pairs.of(most, Integer.MAX_VALUE));
+    if (last > first && (last - first + 1) * LEAST_KEYS_PER_CHUNK > count) {
       return false;
     }
-    touched += chunk.touch();
-    Arrays.fill(chunks, 0, count, chunk);
-    boolean isCold = !isCached && count >= LEAST_WARMED && most - least > MOST_NEAR_GAP * count;
-    touched += chunk.lookUp(keys, count, lists, firstValues, counts, addresses, isCold ? count : 0);
+    for (int index = first; index <= last; index++) {
+      if (!visibility.seesAll(in.chunks[index])) {
+        return false;
+      }
+    }
+    boolean isCold =
+        (!isCached || last > first)
+            && count >= LEAST_WARMED
+            && most - least > MOST_NEAR_GAP * count;
+    if (last == first) {
+      Chunk chunk = in.chunks[first];
+      touched += chunk.touch();
+      Arrays.fill(chunks, 0, count, chunk);
+      touched +=
+          chunk.lookUp(ownKeys, count, lists, firstValues, counts, addresses, isCold ? count : 0);
+    } else {
+      for (int index = first; index <= last; index++) {
+        lookUpShare(in, index, count, isCold);
+      }
+    }
     for (int entry = 0; valued && entry < count; entry++) {
       counts[entry] = holds(entry);
     }
-    for (int entry = chunk.hasLoudChanges() ? 0 : count; entry < count; entry++) {
-      counts[entry] |= chunk.mayBeChanged(keys[entry]) ? IRREGULAR : 0;
+    for (int index = first; index <= last; index++) {
+      markIrregular(in, index, count, !valued && index < last);
     }
     return true;
+  }
+
+  /** Looks up the entries that lie in one of several chunks. */
+  private void lookUpShare(Table in, int index, int count, boolean isCold) {
+    Share own = share == null ? new Share() : share;
+    share = own;
+    long low = in.fences[index];
+    long high = index + 1 < in.fences.length ? in.fences[index + 1] - 1 : Long.MAX_VALUE;
+    int[] ownKeys = keys;
+    int[] ownValues = values;
+    int size = 0;
+    for (int entry = 0; entry < count; entry++) {
+      long pair = Pairs.of(ownKeys[entry], ownValues[entry]);
+      own.entries[size] = entry;
+      own.keys[size] = ownKeys[entry];
+      size += (int) (~((pair - low) | (high - pair)) >>> 63);
+    }
+    Chunk chunk = in.chunks[index];
+    touched +=
+        chunk.lookUp(
+            own.keys, size, own.lists, own.firsts, own.counts, addresses, isCold ? size : 0);
+    for (int i = 0; i < size; i++) {
+      int entry = own.entries[i];
+      chunks[entry] = chunk;
+      lists[entry] = own.lists[i];
+      firstValues[entry] = own.firsts[i];
+      counts[entry] = own.counts[i];
+    }
+  }
+
+  /** Marks a chunk's entries that may have changed, and if asked those that go on in the next. */
+  private void markIrregular(Table in, int index, int count, boolean mayContinue) {
+    Chunk chunk = in.chunks[index];
+    for (int entry = chunk.hasLoudChanges() ? 0 : count; entry < count; entry++) {
+      if (chunk.mayBeChanged(keys[entry]) && chunks[entry] == chunk) {
+        counts[entry] = IRREGULAR;
+      }
+    }
+    int continued = mayContinue ? Pairs.key(in.fences[index + 1]) : 0;
+    for (int entry = mayContinue ? 0 : count; entry < count; entry++) {
+      if (keys[entry] == continued && chunks[entry] == chunk) {
+        counts[entry] = IRREGULAR;
+      }
+    }
   }
 
   private void lookUpApart(Table in, int count, boolean valued) {
@@ -294,7 +367,9 @@ public final class Probes implements ShardView.Stretch {
     int found = 0;
     // Where most lists are longer, one with a single value is not worth a branch.
     int fewest = 2 * mostMatches > 3 * (stretchEnd - stretchStart) && values[0] == ANY ? 0 : 1;
-    for (int row = stretchStart, first = firstRow, end = stretchEnd, previous = -1, own = 0; row < end; row++) {
+    for (int row = stretchStart, first = firstRow, end = stretchEnd, previous = -1, own = 0;
+        row < end;
+        row++) {
       int entry = ofRows[row - first];
       int isNew = (previous - entry) >>> 31;
       previous = entry;
