@@ -38,6 +38,11 @@ public record Aggregate(
     MODE
   }
 
+  /** Whether it can take a value many times as quickly as once, and in any order. */
+  public boolean takesCounts() {
+    return ignoresRepeats() || kind == Kind.COUNT || kind == Kind.SUM || kind == Kind.AVG;
+  }
+
   /** Whether a value that comes again leaves the result as it is. */
   public boolean ignoresRepeats() {
     return distinct || kind == Kind.MIN || kind == Kind.MAX || kind == Kind.SAMPLE;

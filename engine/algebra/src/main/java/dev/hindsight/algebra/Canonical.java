@@ -15,10 +15,11 @@ import java.util.Map;
  */
 public record Canonical(Shape shape, Term[] parameters, Map<Long, Integer> slots) {
   /** Takes any numbering of slots, and the value of each parameter by its index. */
-  public static Canonical of(Algebra root, List<Integer> outputs, List<Term> values) {
+  public static Canonical of(
+      Algebra root, List<Integer> outputs, List<List<Integer>> readers, List<Term> values) {
     Map<Long, Integer> parameters = new LinkedHashMap<>();
     Map<Long, Integer> slots = new HashMap<>();
-    Tree sorted = CanonicalOrder.sort(TreeWriter.query(root, outputs));
+    Tree sorted = CanonicalOrder.sort(TreeWriter.query(root, outputs, readers));
     Shape shape = TreeReader.shape(renamed(sorted, slots, parameters));
     return new Canonical(
         shape,

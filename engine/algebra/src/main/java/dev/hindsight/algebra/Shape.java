@@ -10,11 +10,25 @@ import org.jspecify.annotations.Nullable;
  * @param id 32 hex digits: a hash of everything else here
  * @param root the pattern with its modifiers; for ASK, limited to one row
  * @param outputs the slots that a caller reads, in order
+ * @param readers if it does not matter how often a solution comes, the sets of outputs that are
+ *     read together, as by the triples of a template. Otherwise none.
  * @param slots how many variables there are
  * @param bytes the length of its encoding, with which its memory grows
  */
 public record Shape(
-    String id, Algebra root, List<Integer> outputs, int slots, int parameters, int bytes) {
+    String id,
+    Algebra root,
+    List<Integer> outputs,
+    List<List<Integer>> readers,
+    int slots,
+    int parameters,
+    int bytes) {
+  /** A shape whose caller reads each solution whole. */
+  public Shape(
+      String id, Algebra root, List<Integer> outputs, int slots, int parameters, int bytes) {
+    this(id, root, outputs, List.of(), slots, parameters, bytes);
+  }
+
   /** A shape of up to this length is prepared within milliseconds, and without yielding. */
   public static final int MOST_NARROW_BYTES = 16 << 10;
 

@@ -31,7 +31,9 @@ final class TreeReader {
     TreeReader reader = new TreeReader();
     List<Integer> outputs = each(query.child(0), reader::slot);
     Algebra root = reader.pattern(query.child(1));
-    return new Shape(id, root, outputs, reader.slots, reader.parameters, encoded.size());
+    List<List<Integer>> readers =
+        query.children().stream().skip(2).map(it -> each(it, reader::slot)).toList();
+    return new Shape(id, root, outputs, readers, reader.slots, reader.parameters, encoded.size());
   }
 
   private Algebra pattern(Tree it) {

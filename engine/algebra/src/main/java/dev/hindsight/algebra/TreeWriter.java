@@ -13,8 +13,10 @@ import java.util.function.Function;
 final class TreeWriter {
   private TreeWriter() {}
 
-  static Tree query(Algebra root, List<Integer> outputs) {
-    return Tree.of(Tag.LIST, slots(Tag.LIST, outputs), pattern(root, true));
+  static Tree query(Algebra root, List<Integer> outputs, List<List<Integer>> readers) {
+    List<Tree> parts = new ArrayList<>(List.of(slots(Tag.LIST, outputs), pattern(root, true)));
+    readers.forEach(reader -> parts.add(slots(Tag.BAG, reader)));
+    return Tree.of(Tag.LIST, parts);
   }
 
   private static Tree pattern(Algebra algebra) {

@@ -56,10 +56,10 @@ public interface Accumulator {
   }
 
   /**
-   * The same for rows that each stand for several. It is for a count of what every row binds, a
-   * sum, or an aggregate that ignores repeats.
+   * Adds rows that each stand for several. It is for a count, a sum, or an aggregate that ignores
+   * repeats.
    */
-  default void addCounted(Scope scope, int[][] columns, int[] groups, int[] times) {
+  default void addCounted(Scope scope, int[][] columns, int[] groups, long[] times) {
     addAll(scope, columns, groups);
   }
 

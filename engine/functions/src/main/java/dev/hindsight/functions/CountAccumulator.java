@@ -51,7 +51,16 @@ final class CountAccumulator implements Accumulator {
   }
 
   @Override
-  public void addCounted(Scope scope, int[][] columns, int[] groups, int[] times) {
+  public void addCounted(Scope scope, int[][] columns, int[] groups, long[] times) {
+    if (argument != null && !isBoundInAll(columns, groups.length)) {
+      for (int row = 0; row < groups.length; row++) {
+        add(groups[row], argument.id(scope, columns, row) == Terms.UNBOUND ? 0 : times[row]);
+        if (row % ROWS_PER_CHECKPOINT == ROWS_PER_CHECKPOINT - 1) {
+          scope.checkpoint();
+        }
+      }
+      return;
+    }
     long all = 0;
     int anyGroup = 0;
     for (int row = 0; row < groups.length; row++) {
@@ -73,6 +82,15 @@ final class CountAccumulator implements Accumulator {
     for (int group = 0; group < groups.length; group++) {
       add(groups[group], group < more.length ? more[group] : 0);
     }
+  }
+
+  private boolean isBoundInAll(int[][] columns, int rows) {
+    int[] ids = argument instanceof Formula.Column(int slot) ? Row.column(columns, slot) : null;
+    int row = 0;
+    while (ids != null && row < rows && ids[row] != Terms.UNBOUND) {
+      row++;
+    }
+    return row == rows;
   }
 
   private void add(int group, long times) {

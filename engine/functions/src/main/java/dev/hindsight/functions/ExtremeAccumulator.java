@@ -33,7 +33,8 @@ final class ExtremeAccumulator extends ScalarAccumulator {
 
   /** Mostly a value is plainly worse than its group's best, in the same type and scale. */
   @Override
-  int takeUsual(long[] offered, int first, int[] groups, int @Nullable [] times, int from, int to) {
+  int takeUsual(
+      long[] offered, int first, int[] groups, long @Nullable [] times, int from, int to) {
     long sign = better == Comparison.LESS ? 1 : -1;
     int row = from;
     for (; row < to; row++) {

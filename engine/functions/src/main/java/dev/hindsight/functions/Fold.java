@@ -54,7 +54,7 @@ interface Fold {
 
   /** One that takes a value many times as quickly as once. */
   interface Repeating extends Fold {
-    void add(@Nullable Term value, int times);
+    void add(@Nullable Term value, long times);
 
     @Override
     default void add(@Nullable Term value) {
@@ -101,7 +101,7 @@ interface Fold {
     }
 
     @Override
-    public void add(@Nullable Term value, int times) {
+    public void add(@Nullable Term value, long times) {
       Numeric number = value == null ? null : Numeric.of(value);
       if (number == null) {
         failed = true;
@@ -182,7 +182,7 @@ interface Fold {
     }
 
     @Override
-    public void add(@Nullable Term value, int times) {
+    public void add(@Nullable Term value, long times) {
       if (value == null) {
         sawError = true;
         return;

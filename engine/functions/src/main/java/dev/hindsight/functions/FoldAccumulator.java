@@ -46,7 +46,7 @@ final class FoldAccumulator implements Accumulator {
   }
 
   /** Adds a row so many times, to a {@link Fold.Repeating}. */
-  void add(Scope scope, int[][] columns, int row, int group, int times) {
+  void add(Scope scope, int[][] columns, int row, int group, long times) {
     Fold.Repeating fold = (Fold.Repeating) fold(group);
     heldBytes -= fold.heldBytes();
     fold.add(argument.term(Row.of(scope, columns, row)), times);

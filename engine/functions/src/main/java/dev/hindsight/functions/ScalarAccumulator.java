@@ -30,7 +30,7 @@ abstract class ScalarAccumulator implements Accumulator {
    * @param first the row of the first scalar
    */
   abstract int takeUsual(
-      long[] scalars, int first, int[] groups, int @Nullable [] times, int from, int to);
+      long[] scalars, int first, int[] groups, long @Nullable [] times, int from, int to);
 
   /** Adds what it has of a group to a fold. */
   abstract void handOver(Scope scope, int group, Fold fold);
@@ -58,7 +58,7 @@ abstract class ScalarAccumulator implements Accumulator {
   }
 
   /** Each row stands for so many, or with null for one. */
-  final void add(Scope scope, int[][] columns, int[] groups, int @Nullable [] times) {
+  final void add(Scope scope, int[][] columns, int[] groups, long @Nullable [] times) {
     int[] left = null;
     int leftCount = 0;
     int[] slots = argument instanceof Formula.Column(int slot) ? new int[] {slot} : new int[0];
@@ -91,7 +91,7 @@ abstract class ScalarAccumulator implements Accumulator {
   }
 
   private void addRepeated(
-      Scope scope, int[][] columns, int index, long scalar, int group, int times) {
+      Scope scope, int[][] columns, int index, long scalar, int group, long times) {
     if (times > 1 || !take(Row.of(scope, columns, index), scalar, group)) {
       rest.add(scope, columns, index, group, times);
     }

@@ -52,13 +52,14 @@ final class SumAccumulator extends ScalarAccumulator {
   }
 
   @Override
-  public void addCounted(Scope scope, int[][] columns, int[] groups, int[] times) {
+  public void addCounted(Scope scope, int[][] columns, int[] groups, long[] times) {
     add(scope, columns, groups, times);
   }
 
   /** Mostly a number is exact, and has the scale of its group's sum. */
   @Override
-  int takeUsual(long[] scalars, int first, int[] groups, int @Nullable [] times, int from, int to) {
+  int takeUsual(
+      long[] scalars, int first, int[] groups, long @Nullable [] times, int from, int to) {
     if (from == first
         && groups[from] == groups[to - 1]
         && takeAll(scalars, groups, times, from, to)) {
@@ -68,7 +69,7 @@ final class SumAccumulator extends ScalarAccumulator {
     for (; row < to; row++) {
       long scalar = scalars[row - first];
       int group = groups[row];
-      int count = times == null ? 1 : times[row];
+      long count = times == null ? 1 : times[row];
       long more =
           count == 1 ? Scalar.unscaled(scalar) : Scalar.times(Scalar.unscaled(scalar), count);
       if (!Scalar.isExact(scalar)) {
@@ -91,7 +92,7 @@ final class SumAccumulator extends ScalarAccumulator {
    * Adds with no branch, and keeps the sum only if all rows were exact, of one group, and small
    * enough.
    */
-  private boolean takeAll(long[] scalars, int[] groups, int @Nullable [] times, int from, int to) {
+  private boolean takeAll(long[] scalars, int[] groups, long @Nullable [] times, int from, int to) {
     int group = groups[from];
     int otherGroups = 0;
     for (int row = from; row < to; row++) {

@@ -7,6 +7,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Time;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.log.LogClient;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.StepClock;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
@@ -27,8 +28,10 @@ import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -212,15 +215,20 @@ public final class Learner implements QueryRunner, AutoCloseable {
     Selection selection = Selection.ofBaseline(query.catalog(), plan, WITHIN_RIGHTS, 0);
     Trial.Run actual = null;
     StepClock clock = new StepClock(Time::nanos);
+    Set<Shortcut> shortcuts = EnumSet.noneOf(Shortcut.class);
     if (analyze) {
       long start = Time.nanos();
       RunStats stats =
-          runBaseline(query.on(ServingCopy.NONE), selection, ResultSink.discarding(clock));
+          runBaseline(
+              query.on(ServingCopy.NONE),
+              selection,
+              ResultSink.discarding(clock, shortcuts::addAll));
       actual = new Trial.Run(stats, Time.nanos() - start);
     }
     Map<String, Object> report =
         Reports.explanation(knownClass, selection, plan, PlanSource.BASELINE, actual);
     Reports.addTimes(report, clock);
+    Reports.addShortcuts(report, shortcuts);
     Reports.hideEstimates(report);
     return report;
   }
@@ -234,11 +242,12 @@ public final class Learner implements QueryRunner, AutoCloseable {
     PlanSource source = selection.source();
     Trial.Run actual = null;
     StepClock clock = new StepClock(Time::nanos);
+    Set<Shortcut> shortcuts = EnumSet.noneOf(Shortcut.class);
     if (analyze) {
       long start = Time.nanos();
       Execution execution =
           new Execution(engine, selector, recorder.get(), knownClass, selection, query);
-      ResultSink sink = ResultSink.discarding(clock);
+      ResultSink sink = ResultSink.discarding(clock, shortcuts::addAll);
       RunStats stats = plain ? runBaseline(query, selection, sink) : execution.run(sink);
       actual = new Trial.Run(stats, Time.nanos() - start);
       plan = execution.plan();
@@ -254,6 +263,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
                 () -> knownClass.cost(query.catalog(), estimates, choices)));
     Map<String, Object> report = Reports.explanation(knownClass, selection, costed, source, actual);
     Reports.addTimes(report, clock);
+    Reports.addShortcuts(report, shortcuts);
     return report;
   }
 

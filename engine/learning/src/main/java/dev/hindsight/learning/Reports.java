@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.Moments;
 import dev.hindsight.learning.history.Runs;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.StepClock;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.RunStats;
@@ -101,6 +102,17 @@ final class Reports {
       if (nanos != null) {
         step.put("actualMillis", rounded(nanos / 1e6));
       }
+    }
+  }
+
+  /** Names the shortcuts that an analysis took in the gateway, if it took any. */
+  static void addShortcuts(Map<String, Object> explanation, Set<Shortcut> shortcuts) {
+    if (!shortcuts.isEmpty()) {
+      explanation.put(
+          "shortcuts",
+          shortcuts.stream()
+              .map(each -> each.name().toLowerCase(Locale.ROOT).replace('_', ' '))
+              .toList());
     }
   }
 

@@ -157,7 +157,13 @@ final class BestFirst {
     }
     return plan
             instanceof
-            Plan.Conjunction(var members, var given, var kept, var distinct, var blindRows)
+            Plan.Conjunction(
+                var members,
+                var given,
+                var kept,
+                var distinct,
+                var blindRows,
+                var merging)
         ? new Plan.Conjunction(
             members.stream()
                 .map(
@@ -174,7 +180,8 @@ final class BestFirst {
             IntStream.concat(IntStream.of(given), IntStream.of(pattern.slot(0), slot)).toArray(),
             kept,
             distinct,
-            blindRows)
+            blindRows,
+            merging)
         : plan;
   }
 

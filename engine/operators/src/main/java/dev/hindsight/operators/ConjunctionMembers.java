@@ -1,8 +1,11 @@
 package dev.hindsight.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.Decoder;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members of a conjunction, and the orders in which they may run. A set of members is a mask,
@@ -15,6 +18,21 @@ final class ConjunctionMembers {
   final long all;
   final Operator[] operators;
 
+  /** Whether they keep their order. */
+  final boolean isFixed;
+
+  /** The members that are never part of a {@link Branch}. */
+  final long pinned;
+
+  /** The members that read no index. */
+  final long inline;
+
+  /** The sets of variables that are needed in one row. */
+  final long[] readers;
+
+  /** Null if every solution must be listed. */
+  final @Nullable Components components;
+
   private final Plan.Conjunction plan;
   private final int[] slots;
   private final long given;
@@ -23,16 +41,23 @@ final class ConjunctionMembers {
   private final long[] binds;
   private final long[] needs;
   private final long[] after;
+  private final double[] domains;
 
   // The unions of those, for any set of members.
   private final Unions allMentions;
   private final Unions allBinds;
 
   ConjunctionMembers(Plan.Conjunction plan) {
+    this(plan, false, 0);
+  }
+
+  ConjunctionMembers(Plan.Conjunction plan, boolean isFixed, long pinned) {
+    this.isFixed = isFixed;
+    this.pinned = pinned;
     this.plan = plan;
     List<Plan.Member> members = plan.members();
     count = members.size();
-    slots = slotsOf(members);
+    slots = mentionedBy(members);
     if (count == 0
         || count > Plan.Conjunction.MAX_MEMBERS
         || slots.length > Plan.Conjunction.MAX_VARIABLES) {
@@ -61,10 +86,27 @@ final class ConjunctionMembers {
     }
     allMentions = new Unions(mentions);
     allBinds = new Unions(binds);
+    long readingNoIndex = 0;
+    for (int at = 0; at < count; at++) {
+      readingNoIndex |= inlineRows(at) > 0 ? 1L << at : 0;
+    }
+    inline = readingNoIndex;
+    Plan.Merging merging = plan.merging();
+    components = merging == null ? null : new Components(this);
+    readers =
+        merging == null ? new long[0] : merging.readers().stream().mapToLong(this::mask).toArray();
+    domains = new double[slots.length];
+    Arrays.fill(domains, Double.POSITIVE_INFINITY);
+    for (int at = 0; merging != null && at < merging.variables().length; at++) {
+      int variable = Arrays.binarySearch(slots, merging.variables()[at]);
+      if (variable >= 0) {
+        domains[variable] = merging.domains()[at];
+      }
+    }
   }
 
   /** In order, each once. */
-  private static int[] slotsOf(List<Plan.Member> members) {
+  private static int[] mentionedBy(List<Plan.Member> members) {
     int length = 0;
     for (Plan.Member member : members) {
       length += member.mentions().length;
@@ -98,6 +140,38 @@ final class ConjunctionMembers {
 
   long mentions(int member) {
     return mentions[member];
+  }
+
+  long mentionsOf(long members) {
+    return allMentions.of(members);
+  }
+
+  /** The members that must run before one. */
+  long after(int member) {
+    return after[member];
+  }
+
+  /** The variables that some members may bind for a reader, once others have run. */
+  long read(long members, long placed) {
+    return mentionsOf(members) & ~bound(placed) & kept;
+  }
+
+  /** It is there if there are {@link #components}. */
+  Plan.Merging merging() {
+    return requireNonNull(plan.merging());
+  }
+
+  boolean isCounted() {
+    return merging().counted();
+  }
+
+  /** About how many values some variables can have together. */
+  double domain(long variables) {
+    double product = 1;
+    for (long rest = variables; rest != 0; rest &= rest - 1) {
+      product *= domains[Long.numberOfTrailingZeros(rest)];
+    }
+    return product;
   }
 
   /** The variables that every row binds once some members have run. */
@@ -236,10 +310,14 @@ final class ConjunctionMembers {
 
   /** The slots that nothing reads after the member, if it runs next. */
   int[] dead(int member, long placed) {
-    long dead = mentions[member] & ~live(placed | 1L << member);
-    int[] own = new int[Long.bitCount(dead)];
-    for (int i = 0; i < own.length; i++, dead &= dead - 1) {
-      own[i] = slots[Long.numberOfTrailingZeros(dead)];
+    return slotsOf(mentions[member] & ~live(placed | 1L << member));
+  }
+
+  int[] slotsOf(long variables) {
+    long rest = variables;
+    int[] own = new int[Long.bitCount(rest)];
+    for (int i = 0; i < own.length; i++, rest &= rest - 1) {
+      own[i] = slots[Long.numberOfTrailingZeros(rest)];
     }
     return own;
   }
@@ -270,7 +348,8 @@ final class ConjunctionMembers {
     return fresh(member, placed) == fresh(member, (1L << member) - 1);
   }
 
-  private long live(long placed) {
+  /** The variables that are still needed once some members have run. */
+  long live(long placed) {
     return kept | allMentions.of(all & ~placed);
   }
 

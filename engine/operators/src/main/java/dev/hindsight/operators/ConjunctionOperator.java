@@ -48,10 +48,7 @@ final class ConjunctionOperator implements Operator {
     private int restartsLeft = MAX_RESTARTS;
     private int firstMember;
 
-    /** The members at which a {@link SideJoin} has had its chance, and failed. */
-    private long dearSides;
-
-    private @Nullable SideJoin latestSide;
+    private final SideJoins sides = new SideJoins();
 
     Journey(ShardRun run, Batch input, Sink sink) {
       this.run = run;
@@ -66,40 +63,56 @@ final class ConjunctionOperator implements Operator {
       if (settled != null) {
         restartsLeft = 0;
         firstMember = settled.member();
-        boolean wanted = new Visit(settled, input, 0, true).timed();
-        keep(null);
+        Route route = new Route(this::leave);
+        boolean wanted = route.finish(new Visit(route, settled, input, 0, true).timed());
+        sides.release();
         return wanted;
       }
       boolean wanted = true;
       for (JoinStep first = planned; first != null; first = restart) {
         restart = null;
         firstMember = first.member();
-        wanted = follow(first, input);
+        Route route = new Route(this::leave);
+        // A scan that is cut into parts must be read, and by the first step itself.
+        wanted =
+            route.finish(split == null ? route.follow(first, input) : route.join(first, input));
       }
-      keep(null);
+      sides.release();
       return wanted;
     }
 
-    private void keep(@Nullable SideJoin side) {
-      if (latestSide != null) {
-        latestSide.release();
-      }
-      latestSide = side;
+    private boolean leave(Batch rows) {
+      restartsLeft = 0;
+      return sink.accept(rows);
     }
 
-    /** Returns false if the sink wants no more, or the join is to start again. */
-    private boolean follow(@Nullable JoinStep step, Batch rows) {
-      if (step == null) {
-        restartsLeft = 0;
-        return sink.accept(rows);
+    private final class Route extends Passage {
+      Route(Sink end) {
+        super(Journey.this.run, ConjunctionOperator.this.members, end);
       }
-      return new Visit(step, rows, 0, false).timed();
+
+      @Override
+      boolean join(JoinStep step, Batch rows) {
+        return new Visit(this, step, rows, 0, false).timed();
+      }
+
+      @Override
+      Passage into(Sink branchSink) {
+        return new Route(branchSink);
+      }
+
+      @Override
+      boolean isAbandoned() {
+        return restart != null;
+      }
     }
 
     /** One batch at one member. */
     private final class Visit implements Sink, MatchOperator.Watch {
+      private final Route route;
       private final Batch rows;
       private JoinStep step;
+      private final long leastAllowance;
       private long allowance;
 
       /** The way for the rows that this member has left undone. */
@@ -114,8 +127,10 @@ final class ConjunctionOperator implements Operator {
       private long counted;
       private long given;
 
-      Visit(JoinStep step, Batch rows, long leastAllowance, boolean diverted) {
+      Visit(Route route, JoinStep step, Batch rows, long leastAllowance, boolean diverted) {
+        this.route = route;
         this.diverted = diverted;
+        this.leastAllowance = leastAllowance;
         this.step = step;
         this.rows = rows;
         allowance = Math.max(leastAllowance, allowed(step, rows.size()));
@@ -135,7 +150,7 @@ final class ConjunctionOperator implements Operator {
       private boolean complete() {
         Split driven = step.placed() == 0 ? split : null;
         if (driven != null) {
-          driven.begin();
+          driven.begin(() -> step.needsAllRows());
         }
         SideJoin side = builtSide();
         if (side != null) {
@@ -160,7 +175,7 @@ final class ConjunctionOperator implements Operator {
         if (done == MatchOperator.STOPPED
             || restart != null
             || (shorter != null
-                && !shorter.send((way, own) -> new Visit(way, own, 0, true).timed()))) {
+                && !shorter.send((way, own) -> new Visit(route, way, own, 0, true).timed()))) {
           return false;
         }
         if (detour == null) {
@@ -172,14 +187,16 @@ final class ConjunctionOperator implements Operator {
         counted -= left;
         Batch rest = rows.range(done, rows.size());
         // The allowance grows with each detour, so two orders cannot hand rows back for ever.
-        return new Visit(detour, rest, 2 * allowance + 1, false).timed();
+        return new Visit(route, detour, rest, 2 * allowance + 1, false).timed();
       }
 
       /** Runs this member and the next as one. */
       private int intersect(Intersection both, MatchOperator.@Nullable Watch watch) {
         int done =
             both.join(
-                allowance, watch, closed -> restart == null && follow(both.after(step), closed));
+                allowance,
+                watch,
+                closed -> restart == null && route.follow(both.after(step), closed));
         if (restart != null) {
           both.uncount();
         }
@@ -187,31 +204,17 @@ final class ConjunctionOperator implements Operator {
       }
 
       private @Nullable SideJoin sideAt(JoinStep first) {
-        return diverted || (dearSides >>> first.member() & 1) != 0
-            ? null
-            : SideJoin.of(run, members, first, rows);
+        return diverted ? null : SideJoin.of(run, members, first, rows);
       }
 
       private @Nullable SideJoin builtSide() {
-        if (latestSide != null && latestSide.fits(step, rows)) {
-          return latestSide;
-        }
         SideJoin side = sideAt(step);
-        if (side == null) {
-          return null;
-        }
-        long worthwhile = side.worthwhileReads(rows);
-        if (side.build(rows.columns().length, Math.min(worthwhile, allowance))) {
-          keep(side);
-          return side;
-        }
-        side.release();
-        if (worthwhile <= allowance || step.fanOut() > 0) {
-          dearSides |= 1L << step.member();
+        SideJoin ready = side == null ? null : sides.ready(side, step, rows, allowance);
+        if (side != null && ready == null && sides.isDear(step.member())) {
           // The order may have been chosen for the side's sake.
-          allowance = Math.min(allowance, patience.rows(step.member()));
+          allowance = Math.min(allowance, Math.max(leastAllowance, patience.rows(step.member())));
         }
-        return null;
+        return ready;
       }
 
       @Override
@@ -229,8 +232,8 @@ final class ConjunctionOperator implements Operator {
         Cutoff cutoff = next == null ? null : run.cutoffAfter(plan.members(), rows, output);
         return restart == null
             && (cutoff == null
-                ? follow(next, output)
-                : cutoff.admit(run, output, own -> follow(next, own)));
+                ? route.follow(next, output)
+                : cutoff.admit(run, output, own -> route.follow(next, own)));
       }
 
       @Override
@@ -258,7 +261,7 @@ final class ConjunctionOperator implements Operator {
         Lookahead.Advice advice =
             lookahead.advise(
                 new Lookahead.Halt(
-                    step, rows, row, ofRow, inAll, firstMember, mayRestart, ~dearSides));
+                    step, rows, row, ofRow, inAll, firstMember, mayRestart, ~sides.dear()));
         patience.looked(step.member(), inAll, advice.saving());
         JoinStep best = advice.step();
         if (best.placed() != step.placed()) {
@@ -266,7 +269,10 @@ final class ConjunctionOperator implements Operator {
           restartsLeft--;
           return -1;
         }
-        if (best.member() != step.member() || sideAt(best) != null) {
+        if (best.member() != step.member()
+            || (!sides.isDear(best.member())
+                && rows.size() >= SideJoin.LEAST_ROWS
+                && sideAt(best) != null)) {
           detour = best;
           return -1;
         }

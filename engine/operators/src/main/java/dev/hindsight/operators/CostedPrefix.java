@@ -7,18 +7,30 @@ import org.jspecify.annotations.Nullable;
 /** The first members of an order, with the rows and the cost that {@link JoinSample} predict. */
 final class CostedPrefix {
   // In index look-ups.
-  private static final double MATCH_COST = 0.5;
-  private static final double NESTED_COST = 3;
+  static final double MATCH_COST = 0.5;
+  static final double NESTED_COST = 3;
   private static final double HASH_COST = 0.25;
 
   /** A side that begins with fewer only looks cheap, as long as scouts miss the hub behind it. */
   private static final int LEAST_SIDE_MATCHES = 16;
 
+  /** More variables are not followed back one by one, which would take exponential time. */
+  private static final int MOST_COMBINED = 3;
+
   final @Nullable CostedPrefix previous;
   final int member;
   final long placed;
+
+  /** The rows that go on, once equal ones have been merged. */
   final double rows;
+
   final double fanOut;
+
+  /** The rows that its last member gives. */
+  private final double made;
+
+  /** The rows for which the next member must run at least. */
+  private final double pending;
 
   /** With a side that is under way, as if a {@link SideJoin} will end it. */
   double cost;
@@ -69,6 +81,8 @@ final class CostedPrefix {
       sum += weight;
     }
     rows = sum;
+    made = sum;
+    pending = sum;
     fanOut = 1;
     cost = 0;
   }
@@ -83,16 +97,63 @@ final class CostedPrefix {
     columns = previous.columns;
     unknown = previous.unknown;
     placed = previous.placed | 1L << member;
-    rows = previous.rows * fanOut;
+    made = previous.rows * fanOut;
+    // A side join lists its rows.
+    boolean mayBeSide =
+        previous.side != null
+            || (previous.rows >= SideJoin.LEAST_ROWS
+                && (members.mentions(member) & members.bound(previous.placed)) == 0);
+    Components components = mayBeSide ? null : members.components;
+    long component = components == null ? 0 : components.of(member, previous.placed);
+    boolean isUnread = components != null && components.isUnread(component, previous.placed);
+    boolean isLone = components != null && components.isLonePattern(component, previous.placed);
+    double joined =
+        isUnread && !isLone ? previous.distinct(members.mentionsOf(component)) : previous.rows;
+    double read = joined * (isLone ? Math.min(1, fanOut) : fanOut);
+    rows =
+        components == null
+            ? made
+            : Math.min(
+                isLone ? read : made, scouts.inputRows() * distinct(members.live(placed), made));
+    pending = Math.min(rows, read);
     cost =
         (previous.side == null ? previous.cost : previous.side.crossCost)
-            + previous.rows * costPerRow
-            + rows * MATCH_COST;
+            + joined * costPerRow
+            + read * MATCH_COST;
+  }
+
+  /** About how many different values the bound ones among some variables have together. */
+  private double distinct(long variables) {
+    return distinct(variables, rows);
+  }
+
+  private double distinct(long some, double most) {
+    long variables = some & members.bound(placed);
+    if (previous == null || variables == 0) {
+      return Math.min(most, members.domain(variables));
+    }
+    long fresh = variables & members.fresh(member, previous.placed);
+    if (fresh == 0) {
+      return Math.min(most, previous.distinct(variables));
+    }
+    double reached = fanOut * previous.distinct(variables | members.mentions(member));
+    double possible =
+        Long.bitCount(variables) > MOST_COMBINED
+            ? members.domain(variables)
+            : members.domain(fresh) * previous.distinct(variables);
+    return Math.min(most, Math.min(reached, possible));
+  }
+
+  /** Whether its last member binds nothing that is read, and so can only drop rows. */
+  boolean onlyChecks() {
+    long before = placed & ~(1L << member);
+    return members.fresh(member, before) == 0
+        || (members.components != null && members.components.isLonePattern(1L << member, before));
   }
 
   /** What any order that begins so will cost: each row will be looked up at least once more. */
   double least() {
-    return placed == members.all ? cost : cost + (side == null ? rows : rows / side.start.rows);
+    return placed == members.all ? cost : cost + (side == null ? pending : rows / side.start.rows);
   }
 
   /** See {@link ConjunctionMembers#leaves}. */
@@ -103,7 +164,7 @@ final class CostedPrefix {
 
   /** The same, where its last member is known to give so many rows. */
   CostedPrefix givingAtLeast(double least) {
-    if (rows >= least) {
+    if (made >= least) {
       return this;
     }
     CostedPrefix before = requireNonNull(previous);

@@ -52,7 +52,7 @@ final class Cutoff {
                   .skip(1)
                   .anyMatch(
                       it -> !(it.plan() instanceof Plan.Filter || it.plan() instanceof Plan.Bind));
-      case Plan.Conjunction _ -> true;
+      case Plan.Conjunction _, Plan.Pipeline _ -> true;
       case Plan.Union(var branches) -> branches.stream().anyMatch(Cutoff::joins);
       case Plan.External(Split.Wrapper wrapper) -> joins(wrapper.plan());
       default -> false;
@@ -69,6 +69,7 @@ final class Cutoff {
         outerSteps.add(join.members());
         join.members().forEach(member -> collectSteps(member.plan()));
       }
+      case Plan.Pipeline pipeline -> collectSteps(pipeline.stages());
       case Plan.Union(var branches) -> branches.forEach(this::collectSteps);
       case Plan.External(Split.Wrapper wrapper) -> collectSteps(wrapper.plan());
       default -> {}

@@ -68,6 +68,36 @@ public final class FirstMatches {
         * IntStream.range(0, batch.size()).filter(row -> isOpen(batch, row)).count();
   }
 
+  /**
+   * Gives a sink the open rows in turns: a few for each tested row at first, and then ever more.
+   *
+   * @param least fewer rows are not worth a turn
+   */
+  boolean inTurns(Batch rows, int least, Sink sink) {
+    int[] origins = rows.columns()[origin];
+    int[] ranks = new int[rows.size()];
+    int most = 0;
+    for (int row = 1; row < ranks.length; row++) {
+      ranks[row] = origins[row] == origins[row - 1] ? ranks[row - 1] + 1 : 0;
+      most = Math.max(most, ranks[row]);
+    }
+    int[] turn = new int[ranks.length];
+    for (int from = 0, to = 2; from <= most; to *= GROWTH) {
+      int count = 0;
+      for (int row = 0; row < ranks.length; row++) {
+        turn[count] = row;
+        count += ranks[row] >= from && ranks[row] < to && !matched[origins[row] - 1] ? 1 : 0;
+      }
+      if (count >= least || to > most) {
+        if (!rows.keep(turn, count).pushTo(sink)) {
+          return false;
+        }
+        from = to;
+      }
+    }
+    return true;
+  }
+
   /** Pairs each row with its partners, which end with -1, for as long as it is open. */
   boolean pair(Batch input, IntFunction<IntSupplier> partnersOf, Pairs pairs) {
     IntSupplier[] partners = new IntSupplier[input.size()];

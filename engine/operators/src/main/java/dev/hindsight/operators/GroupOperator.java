@@ -2,6 +2,8 @@ package dev.hindsight.operators;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.functions.Accumulator;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -19,10 +21,12 @@ final class GroupOperator implements Operator {
   private final List<Aggregate> aggregates;
   private final List<Supplier<Accumulator>> factories;
   private final boolean spills;
+  private final int countSlot;
   private final ParallelAggregation aggregation;
 
   GroupOperator(Plan.Group group, boolean maySpill) {
     keys = group.keys();
+    countSlot = group.countSlot();
     aggregates = group.aggregates();
     IntStream arguments =
         aggregates.stream()
@@ -34,7 +38,11 @@ final class GroupOperator implements Operator {
             ? counts
             : Operators.compileFor(
                 group.input(), IntStream.concat(Arrays.stream(keys), arguments).toArray());
-    factories = aggregates.stream().map(Accumulator::compile).toList();
+    factories =
+        aggregates.stream()
+            .map(each -> counts == null ? each : ObjectCounts.onRows(each))
+            .map(Accumulator::compile)
+            .toList();
     aggregation =
         new ParallelAggregation(
             group.input(), source, aggregates.stream().allMatch(Accumulator::merges));
@@ -101,6 +109,10 @@ final class GroupOperator implements Operator {
     private TupleSet groups = new TupleSet(keys.length);
     private long reservedBytes;
     private long rowsTaken;
+
+    /** What all counted rows so far stand for. */
+    private long solutions;
+
     private boolean shrinks = true;
     private @Nullable SpilledGroups spilled;
 
@@ -113,9 +125,10 @@ final class GroupOperator implements Operator {
     @Override
     public boolean accept(Batch batch) {
       int[] numbers = numbersOf(batch.columns(keys), batch.size());
+      long[] counts = countsOf(batch);
       for (Accumulator accumulator : accumulators) {
-        if (batch.columns().length > width) {
-          accumulator.addCounted(run, batch.columns(), numbers, batch.columns()[width]);
+        if (counts != null) {
+          accumulator.addCounted(run, batch.columns(), numbers, counts);
         } else {
           accumulator.addAll(run, batch.columns(), numbers);
         }
@@ -124,8 +137,39 @@ final class GroupOperator implements Operator {
       return true;
     }
 
+    /** Null if each row is one solution. */
+    private long @Nullable [] countsOf(Batch batch) {
+      if (batch.columns().length > width) {
+        int[] lengths = batch.columns()[width];
+        long[] counts = new long[batch.size()];
+        for (int row = 0; row < counts.length; row++) {
+          counts[row] = lengths[row];
+        }
+        return counts;
+      }
+      if (countSlot == Plan.Group.UNCOUNTED || !RowCounts.areIn(batch, countSlot)) {
+        return null;
+      }
+      long[] counts = RowCounts.of(batch, countSlot);
+      long sum = 0;
+      for (long count : counts) {
+        sum = RowCounts.plus(sum, count);
+      }
+      standsFor(sum);
+      return counts;
+    }
+
+    private void standsFor(long more) {
+      solutions = RowCounts.plus(solutions, more);
+      if (solutions == RowCounts.MOST) {
+        throw new HindsightException(
+            ErrorCode.LIMIT_EXCEEDED, "the query aggregates more than 2^62 solutions");
+      }
+    }
+
     @Override
     public void absorb(Groups other, HelperRun helper) {
+      standsFor(other.solutions);
       int count = other.groups.size();
       int[][] keyColumns = new int[keys.length][count];
       for (int i = 0; i < keys.length; i++) {

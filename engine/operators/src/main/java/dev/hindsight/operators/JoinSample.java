@@ -13,6 +13,7 @@ final class JoinSample {
 
   private final ShardRun run;
   private final int count;
+  private final int inputRows;
   private final ShardView.Cursor cursor;
 
   /** By member. */
@@ -24,7 +25,13 @@ final class JoinSample {
   /** The members at which a {@link SideJoin} may begin. */
   private final long sides;
 
-  JoinSample(ShardRun run, int count, @Nullable PatternLocations patternLocations, long sides) {
+  JoinSample(
+      ShardRun run,
+      int count,
+      @Nullable PatternLocations patternLocations,
+      long sides,
+      int inputRows) {
+    this.inputRows = inputRows;
     this.sides = sides;
     this.run = run;
     this.count = count;
@@ -34,6 +41,11 @@ final class JoinSample {
 
   boolean maySideJoin(int member) {
     return (sides >>> member & 1) != 0;
+  }
+
+  /** The rows that the whole join was given. Their solutions are mostly kept apart. */
+  int inputRows() {
+    return inputRows;
   }
 
   int batchRows() {

@@ -3,6 +3,7 @@ package dev.hindsight.operators;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,11 +21,24 @@ record JoinStep(
     int counter,
     long rivals,
     double fanOut,
+    @Nullable Factoring factoring,
     @Nullable JoinStep next) {
 
-  /** The first leg of an order for the last members. */
+  /**
+   * The first step of an order for the last members. It may move some of them, in the arrays too.
+   */
   static JoinStep of(ConjunctionMembers members, int[] order, double[] fanOuts) {
-    members.closeCyclesAtOnce(order, fanOuts);
+    if (!members.isFixed) {
+      members.closeCyclesAtOnce(order, fanOuts);
+    }
+    Components components = members.components;
+    if (components != null && !members.isFixed) {
+      long first = members.all;
+      for (int member : order) {
+        first &= ~(1L << member);
+      }
+      components.gather(order, fanOuts, first);
+    }
     JoinStep step = null;
     long placed = members.all;
     for (int at = order.length - 1; at >= 0; at--) {
@@ -42,12 +56,32 @@ record JoinStep(
               members.counter(member, placed),
               members.rivals(member, placed),
               fanOuts[at],
+              components == null ? null : components.at(at, order, fanOuts, placed),
               step);
     }
     return requireNonNull(step);
   }
 
-  /** The same order, with a later member moved to the front. */
+  /** The order that all members would take, or null if none of its steps has a factoring. */
+  static int @Nullable [] factoredOrder(ConjunctionMembers members) {
+    int[] order = IntStream.range(0, members.count).toArray();
+    for (JoinStep step = of(members, order, new double[order.length]);
+        step != null;
+        step = step.next) {
+      if (step.factoring != null) {
+        return order;
+      }
+    }
+    return null;
+  }
+
+  /** Whether the later steps would repeat much work for each part of a {@link Split}. */
+  boolean needsAllRows() {
+    return next != null
+        && ((next.factoring != null && next.factoring.needsAllRows()) || next.needsAllRows());
+  }
+
+  /** This order with a later member moved to the front. */
   JoinStep startingWith(int first, ConjunctionMembers members) {
     int[] order = new int[members.count - Long.bitCount(placed)];
     order[0] = first;

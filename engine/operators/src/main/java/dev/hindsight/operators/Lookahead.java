@@ -197,7 +197,7 @@ final class Lookahead {
   /** Offers the first step of every way, and returns the rows in hand. */
   private CostedPrefix begin(Halt halt, int count) {
     open.clear();
-    JoinSample scouts = new JoinSample(run, count, null, halt.sides);
+    JoinSample scouts = new JoinSample(run, count, null, halt.sides, input.size());
     JoinStep leg = halt.step;
     // A row that brings most of the matches must not be missed, nor be taken for the usual one.
     int onHub = 2 * halt.ofRow > halt.inAll ? count / 2 : 0;
@@ -284,8 +284,7 @@ final class Lookahead {
 
   /** Positive for a leaf that is likely to drop rows, or can do nothing else. */
   private double urgency(CostedPrefix leaf) {
-    boolean onlyChecks = members.fresh(leaf.member, leaf.placed & ~(1L << leaf.member)) == 0;
-    return (onlyChecks ? NEUTRAL : REDUCING) - leaf.fanOut;
+    return leaf.onlyChecks() ? NEUTRAL - Math.min(1, leaf.fanOut) : REDUCING - leaf.fanOut;
   }
 
   /**

@@ -308,6 +308,10 @@ final class MatchOperator implements Operator {
     return slots[place];
   }
 
+  boolean repeatsVariable() {
+    return repeatsVariable;
+  }
+
   boolean isNamed() {
     return named;
   }

@@ -57,6 +57,14 @@ record ObjectCounts(
     return new SequenceOperator(rest, operators);
   }
 
+  /** An aggregate as it reads these rows. They lack the subject, which every match binds. */
+  static Aggregate onRows(Aggregate aggregate) {
+    return aggregate.kind() == Aggregate.Kind.COUNT && !aggregate.distinct()
+        ? new Aggregate(
+            aggregate.slot(), aggregate.kind(), false, true, List.of(), aggregate.separator())
+        : aggregate;
+  }
+
   private static boolean isFilterOf(Operand.Variable object, Plan plan) {
     return plan instanceof Plan.Filter(var test)
         && test.isDeterministic()

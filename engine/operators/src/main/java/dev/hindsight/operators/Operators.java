@@ -23,6 +23,7 @@ public final class Operators {
       case Plan.Sample sample -> new SampleOperator(sample);
       case Plan.Sequence sequence -> new SequenceOperator(sequence.stages());
       case Plan.Conjunction conjunction -> new ConjunctionOperator(conjunction);
+      case Plan.Pipeline pipeline -> new PipelineOperator(pipeline);
       case Plan.Filter(var condition) -> new FilterOperator(new Evaluation(condition));
       case Plan.Bind(var slot, var value) -> new BindOperator(slot, new Evaluation(value));
       case Plan.LeftJoin(var right, var origin) -> new LeftJoinOperator(compile(right), origin);
@@ -109,9 +110,11 @@ public final class Operators {
    * Lets the run forget the terms that are computed from a plan's rows, whatever ids the plan
    * holds. It must be given the one empty row, and its reader is bound as that of {@link
    * #spilling}.
+   *
+   * @param countSlot as in a {@link Plan.Group}
    */
-  public static Operator spooling(Plan plan) {
-    return new SpoolOperator(plan, compile(plan));
+  public static Operator spooling(Plan plan, int countSlot) {
+    return new SpoolOperator(plan, compile(plan), countSlot);
   }
 
   private static Operator gathering(Plan plan, boolean spills) {

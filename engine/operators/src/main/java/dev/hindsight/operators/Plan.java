@@ -66,10 +66,35 @@ public sealed interface Plan {
    * @param distinct whether it does not matter how often a row comes
    * @param blindRows how many more rows than expected a pattern may give before others are weighed
    */
-  record Conjunction(List<Member> members, int[] given, int[] kept, boolean distinct, int blindRows)
+  record Conjunction(
+      List<Member> members,
+      int[] given,
+      int[] kept,
+      boolean distinct,
+      int blindRows,
+      @Nullable Merging merging)
       implements Plan {
+    /** A join that lists all of its rows. */
+    public Conjunction(
+        List<Member> members, int[] given, int[] kept, boolean distinct, int blindRows) {
+      this(members, given, kept, distinct, blindRows, null);
+    }
+
     public static final int MAX_MEMBERS = 32;
     public static final int MAX_VARIABLES = Long.SIZE;
+  }
+
+  /**
+   * Stages that keep their order, as those that ask stores must, but whose rows may be merged.
+   *
+   * @param anchors for each, as in a {@link Stage}
+   * @param pinned those that must be given their rows whole, a bit each
+   */
+  record Pipeline(Conjunction stages, int[] anchors, long pinned) implements Plan {
+    /** The order that suits merging best, or null if there is nothing to merge. */
+    public int @Nullable [] order() {
+      return JoinStep.factoredOrder(new ConjunctionMembers(stages, false, pinned));
+    }
   }
 
   record Filter(Expression condition) implements Plan {}
@@ -163,8 +188,18 @@ public sealed interface Plan {
    */
   record Seeded(Plan body, int[] keys, int[] slots) implements Plan {}
 
-  /** This and the next three see all solutions of their input, so they run on one row at a time. */
-  record Group(Plan input, int[] keys, List<Aggregate> aggregates) implements Plan {}
+  /**
+   * This and the next three see all solutions of their input, so they run on one row at a time.
+   *
+   * @param countSlot as in {@link Merging}, or {@link #UNCOUNTED} if each row is one solution
+   */
+  record Group(Plan input, int[] keys, List<Aggregate> aggregates, int countSlot) implements Plan {
+    public static final int UNCOUNTED = -1;
+
+    public Group(Plan input, int[] keys, List<Aggregate> aggregates) {
+      this(input, keys, aggregates, UNCOUNTED);
+    }
+  }
 
   /** Sorts. Rows after the first {@code needed} may be left out. */
   record Order(Plan input, List<Algebra.SortKey> keys, long needed) implements Plan {}
@@ -194,6 +229,33 @@ public sealed interface Plan {
 
   /** An operator that only a gateway has. */
   record External(Operator operator) implements Plan {}
+
+  /**
+   * Lets a join give fewer rows than it has solutions.
+   *
+   * @param countSlot the first of {@link #SLOTS} that are its own. It and the next hold each row's
+   *     count.
+   * @param counted whether rows must say how many solutions they stand for. If not, repeats are
+   *     dropped.
+   * @param readers the sets of variables that are needed in one row, if that is not all that are
+   *     kept
+   * @param domains about how many values each of the {@code variables} has in the data
+   * @param leastRows fewer rows than this at a time are joined plainly
+   */
+  record Merging(
+      int countSlot,
+      boolean counted,
+      List<int[]> readers,
+      int[] variables,
+      double[] domains,
+      int leastRows) {
+    public static final int SLOTS = 3;
+
+    /** Where a branch numbers its rows. */
+    int originSlot() {
+      return countSlot + 2;
+    }
+  }
 
   /**
    * One member of a {@link Conjunction}.

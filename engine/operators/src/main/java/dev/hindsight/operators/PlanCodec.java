@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +64,16 @@ public final class PlanCodec {
       case Plan.Reaches(var path, var goal) -> write(write(out.number(26), path), goal);
       case Plan.ForEach(var slot, var parameter, var body) ->
           write(out.number(11).number(slot).number(parameter), body);
-      case Plan.Group(var input, var keys, var aggregates) ->
-          write(out.number(12), input).ints(keys).list(aggregates, AlgebraCodec::writeAggregate);
+      case Plan.Pipeline(var stages, _, long pinned) ->
+          write(out.number(23), stages).number(pinned);
+      case Plan.Group(var input, var keys, var aggregates, int countSlot) ->
+          write(
+                  countSlot == Plan.Group.UNCOUNTED
+                      ? out.number(12)
+                      : out.number(24).number(countSlot),
+                  input)
+              .ints(keys)
+              .list(aggregates, AlgebraCodec::writeAggregate);
       case Plan.Order(var input, var keys, var needed) ->
           write(out.number(13), input)
               .list(
@@ -86,8 +95,14 @@ public final class PlanCodec {
       case Plan.Correlated(var body, var keys, var slots) ->
           write(out.number(17), body).ints(keys).ints(slots);
 
-      case Plan.Conjunction(var members, var given, var kept, var distinct, var blindRows) ->
-          out.number(19)
+      case Plan.Conjunction(
+              var members,
+              var given,
+              var kept,
+              var distinct,
+              var blindRows,
+              var merging) ->
+          (merging == null ? out.number(19) : merging(out.number(22), merging))
               .list(members, PlanCodec::member)
               .ints(given)
               .ints(kept)
@@ -161,9 +176,10 @@ public final class PlanCodec {
               in.bool() ? child.get() : null);
       case 17 -> new Plan.Correlated(child.get(), in.ints(), in.ints());
 
-      case 19 ->
-          new Plan.Conjunction(
-              in.list(_ -> member(child.get(), in)), in.ints(), in.ints(), in.bool(), in.natural());
+      case 19 -> conjunction(null, child, in);
+      case 22 -> conjunction(merging(in), child, in);
+      case 23 -> new Plan.Pipeline(stages(child.get()), new int[0], in.number());
+      case 24 -> countedGroup(in.natural(), child.get(), in);
 
       default -> throw Decoder.malformed("unknown kind of plan");
     };
@@ -188,6 +204,45 @@ public final class PlanCodec {
       return new Plan.Reaches(closure, goal);
     }
     throw Decoder.malformed("a goal needs a transitive path");
+  }
+
+  private static Plan conjunction(
+      Plan.@Nullable Merging merging, Supplier<Plan> child, Decoder in) {
+    return new Plan.Conjunction(
+        in.list(_ -> member(child.get(), in)),
+        in.ints(),
+        in.ints(),
+        in.bool(),
+        in.natural(),
+        merging);
+  }
+
+  private static Plan.Conjunction stages(Plan plan) {
+    if (plan instanceof Plan.Conjunction stages) {
+      return stages;
+    }
+    throw Decoder.malformed("a pipeline needs its stages");
+  }
+
+  private static Plan countedGroup(int countSlot, Plan input, Decoder in) {
+    return new Plan.Group(input, in.ints(), in.list(AlgebraCodec::readAggregate), countSlot);
+  }
+
+  private static Encoder merging(Encoder out, Plan.Merging merging) {
+    out.number(merging.countSlot()).bool(merging.counted()).list(merging.readers(), Encoder::ints);
+    out.ints(merging.variables());
+    Arrays.stream(merging.domains()).forEach(out::real);
+    return out.number(merging.leastRows());
+  }
+
+  private static Plan.Merging merging(Decoder in) {
+    int countSlot = in.natural();
+    boolean counted = in.bool();
+    List<int[]> readers = in.list(Decoder::ints);
+    int[] variables = in.ints();
+    double[] domains = new double[variables.length];
+    Arrays.setAll(domains, _ -> in.real());
+    return new Plan.Merging(countSlot, counted, readers, variables, domains, in.natural());
   }
 
   private static Encoder optional(Encoder out, @Nullable Plan plan) {

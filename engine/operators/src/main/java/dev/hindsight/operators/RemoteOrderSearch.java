@@ -34,7 +34,7 @@ public final class RemoteOrderSearch {
     this.run = run;
     this.patternLocations = patternLocations;
     scouts = scoutsFor((double) entries);
-    start = lookahead.start(new JoinSample(run, scouts, patternLocations, 0), scouts);
+    start = lookahead.start(new JoinSample(run, scouts, patternLocations, 0, 1), scouts);
   }
 
   private static int scoutsFor(double cost) {
@@ -67,7 +67,7 @@ public final class RemoteOrderSearch {
     // A short list may lead to much more, which deserves a closer look.
     if (end != null && scoutsFor(end.cost) >= 2 * scouts) {
       scouts = scoutsFor(end.cost);
-      start = lookahead.start(new JoinSample(run, scouts, patternLocations, 0), scouts);
+      start = lookahead.start(new JoinSample(run, scouts, patternLocations, 0, 1), scouts);
       end = lookahead.cheapestStart(start, first);
     }
     if (end == null) {

@@ -39,6 +39,14 @@ public abstract class Run implements Scope {
   /** Just under a power of two, since a chunk's array doubles as it grows. */
   private static final long MAX_CHUNK_BYTES = 30 << 20;
 
+  /** The share of its memory that a run spends on one table that only saves work. */
+  private static final int OPTIONAL_TABLES = 8;
+
+  /** A {@linkplain #local local} whose memory stays reserved for as long as it is kept. */
+  interface Booked {
+    long bytes();
+  }
+
   private final long nowMillis;
   private final long memoryLimitBytes;
   private final MemoryAccount.Holding memory;
@@ -216,6 +224,13 @@ public abstract class Run implements Scope {
     return bytesHeld() > spillBytes() && ownBytes > spillBytes() / CHUNKS_PER_SPILL;
   }
 
+  /** Whether there is room to keep, and to double, a table that only saves work. */
+  final boolean mayKeep(long tableBytes) {
+    return tableBytes <= Math.min(memoryLimitBytes, spillBytes()) / OPTIONAL_TABLES
+        && bytesHeld() <= memoryLimitBytes / 2
+        && hasRoomToGrow(tableBytes);
+  }
+
   final ExternalSort externalSort() {
     return new ExternalSort(
         scratch(),
@@ -292,6 +307,9 @@ public abstract class Run implements Scope {
     try {
       return body.getAsBoolean();
     } finally {
+      for (Object local : locals.values()) {
+        release(local instanceof Booked booked ? booked.bytes() : 0);
+      }
       locals = outerLocals;
     }
   }

@@ -388,7 +388,12 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   /** Whether patterns of the default graph may pass over {@link #seek}. */
   final boolean readsStretches() {
-    return readsEveryGraph() && !notesFootprint() && !announces();
+    return seesPlainLists() && !announces();
+  }
+
+  /** Whether the lengths of the default graph's lists may be asked for without {@link #seek}. */
+  final boolean seesPlainLists() {
+    return readsEveryGraph() && !notesFootprint();
   }
 
   final boolean readsEveryGraph() {

@@ -42,5 +42,20 @@ public enum Shortcut {
   BEST_GROUPS_FIRST,
 
   /** Groups were counted from the lengths of an index's lists. */
-  OBJECT_COUNTS
+  OBJECT_COUNTS,
+
+  /** Rows that were equal once their unread variables had gone went on as one. */
+  MERGED_ROWS,
+
+  /** The solutions of a branch that nothing reads were counted, once for each key. */
+  COUNTED_BRANCH,
+
+  /** A branch that nothing reads was followed to its first solution, once for each key. */
+  TESTED_BRANCH,
+
+  /** The matches of a pattern were counted without being read. */
+  LIST_LENGTHS,
+
+  /** Branches that are read apart were laid side by side, and not multiplied. */
+  ZIPPED_BRANCHES
 }

@@ -3,6 +3,7 @@ package dev.hindsight.operators;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +41,10 @@ final class SideJoin implements MatchOperator.Watch {
   /** Null unless the order begins with such a side. */
   static @Nullable SideJoin of(
       ShardRun run, ConjunctionMembers members, JoinStep first, Batch rows) {
-    if (rows.size() < LEAST_ROWS
-        || !(members.operators[first.member()] instanceof MatchOperator start
-            && start.isApartFrom(rows))) {
+    if (!(members.operators[first.member()] instanceof MatchOperator start
+            && start.isApartFrom(rows))
+        || first.next() == null
+        || members.present(rows) == 0) {
       return null;
     }
     long present = members.present(rows);
@@ -151,10 +153,19 @@ final class SideJoin implements MatchOperator.Watch {
         });
   }
 
-  /** Whether it can be joined again, to other rows on the same way. */
-  @SuppressWarnings("ReferenceEquality") // Another leg may have another order behind it.
-  boolean fits(JoinStep first, Batch rows) {
-    return first == legs.getFirst() && members.present(rows) == present;
+  /** Takes over the rows of a built side, if that has the same members in the same places. */
+  boolean adopt(SideJoin built) {
+    if (present != built.present || !placesOf(legs).equals(placesOf(built.legs))) {
+      return false;
+    }
+    table = built.table;
+    slots = built.slots;
+    System.arraycopy(built.given, 0, given, 0, given.length);
+    return true;
+  }
+
+  private static List<Long> placesOf(List<JoinStep> steps) {
+    return steps.stream().flatMap(step -> Stream.of(step.placed(), (long) step.member())).toList();
   }
 
   /** Gives its memory back. A join that is under way may still end. */

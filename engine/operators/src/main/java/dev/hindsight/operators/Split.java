@@ -1,6 +1,7 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.storage.ShardView;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ final class Split {
   private final int part;
   private long[] parts = WHOLE;
   private @Nullable JoinStep order;
+  private BooleanSupplier staysWhole = () -> false;
 
   Split(Plan head, Batch input) {
     this(head, input, 0);
@@ -46,6 +48,11 @@ final class Split {
       case Plan.Sequence(var stages) when !stages.isEmpty() && isShareable(plan) ->
           headOf(stages.getFirst().plan());
       case Plan.Cutoff cutoff -> headOf(cutoff.input());
+      case Plan.Pipeline pipeline
+          when isShareable(plan)
+              && !new PipelineOperator(pipeline).needsAllRows()
+              && (pipeline.pinned() & 1) != 0 ->
+          headOf(pipeline.stages().members().getFirst().plan());
       case Plan.External(Wrapper wrapper) -> headOf(wrapper.plan());
       default -> null;
     };
@@ -61,6 +68,7 @@ final class Split {
           stages.stream().allMatch(stage -> isShareable(stage.plan()));
       case Plan.Conjunction all ->
           all.members().stream().allMatch(member -> isShareable(member.plan()));
+      case Plan.Pipeline pipeline -> isShareable(pipeline.stages());
       case Plan.Union(var branches) -> branches.stream().allMatch(Split::isShareable);
       case Plan.LeftJoin(var right, _) -> isShareable(right);
       case Plan.Exists(var pattern, _, _) -> isShareable(pattern);
@@ -86,8 +94,9 @@ final class Split {
     return part > 0 ? order : null;
   }
 
-  /** Hears that the join begins, or begins again. */
-  void begin() {
+  /** Hears that the join begins, or begins again, and how to ask whether it must not be cut. */
+  void begin(BooleanSupplier whole) {
+    staysWhole = whole;
     parts = part == 0 ? WHOLE : parts;
   }
 
@@ -101,7 +110,7 @@ final class Split {
     if (part == 0) {
       long matches = cursor.estimate();
       parts =
-          matches < LEAST_BATCHES * batchRows
+          matches < LEAST_BATCHES * batchRows || staysWhole.getAsBoolean()
               ? WHOLE
               : cursor.split(
                   (int) Math.max(LEAST_BATCHES_PER_PART * batchRows, matches / MOST_PARTS));

@@ -4,15 +4,21 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.StepClock;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a query's solutions. Its methods may wait through {@link Fiber}, and may throw to stop. */
 public interface ResultSink {
   /** Drops everything, for trials. */
-  ResultSink DISCARD = discarding(null);
+  ResultSink DISCARD = discarding(null, _ -> {});
 
-  static ResultSink discarding(@Nullable StepClock clock) {
+  static ResultSink discarding(@Nullable StepClock clock, Consumer<Set<Shortcut>> listener) {
     return new ResultSink() {
+      @Override
+      public void took(Set<Shortcut> shortcuts) {
+        listener.accept(shortcuts);
+      }
+
       @Override
       public @Nullable StepClock clock() {
         return clock;

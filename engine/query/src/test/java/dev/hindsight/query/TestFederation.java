@@ -130,6 +130,13 @@ public final class TestFederation implements Network, AutoCloseable {
     return federation;
   }
 
+  /** Stores whose catalog says that some nodes may still be of release 0.5.0. */
+  public static TestFederation atSecondLevel(Path folder, int... shardCounts) {
+    TestFederation federation = new TestFederation(folder, shardCounts);
+    federation.catalog = Catalog.of(federation.catalog.layout()).atLevel(Release.SECOND_LEVEL);
+    return federation;
+  }
+
   /** A triple of IRIs under {@code urn:x:}, in a store's own graph. */
   public static Quad quad(int store, String subject, String predicate, String object) {
     return new Quad(

@@ -3,6 +3,7 @@ package dev.hindsight.sparql;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Dataset;
+import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.query.Query;
@@ -67,7 +69,12 @@ final class Translator {
     }
     Algebra root = Modifiers.translate(query, outputs, names);
     names.bindings().requireAllUsed();
-    Canonical canonical = Canonical.of(root, names.slots(outputs), names.parameters());
+    Canonical canonical =
+        Canonical.of(
+            root,
+            names.slots(outputs),
+            readers(form, template).stream().map(names::slots).toList(),
+            names.parameters());
     if (canonical.shape().isWide()) {
       ParseMeter.current().accept(canonical.shape().preparedBytes());
     }
@@ -94,6 +101,28 @@ final class Translator {
               }
             });
     return new Translation(parsed, List.copyOf(names.calls()), slotNames);
+  }
+
+  /** See {@link Shape#readers}. A template with a blank node makes new triples of each repeat. */
+  private List<List<Var>> readers(Form form, List<TemplateTriple> template) {
+    if (form == Form.DESCRIBE) {
+      return outputs.stream().map(List::of).toList();
+    }
+    return !blanks.isEmpty()
+        ? List.of()
+        : template.stream()
+            .map(
+                triple ->
+                    Stream.of(triple.subject(), triple.predicate(), triple.object())
+                        .flatMap(
+                            place ->
+                                place instanceof Place.Output(int index)
+                                    ? Stream.of(outputs.get(index))
+                                    : Stream.empty())
+                        .distinct()
+                        .toList())
+            .distinct()
+            .toList();
   }
 
   private void checkGrouped(Query query, Bindings bindings) {

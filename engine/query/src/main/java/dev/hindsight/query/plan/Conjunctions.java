@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers the items that run in one shard, so that it may reorder them during the run. */
 final class Conjunctions {
@@ -46,6 +47,7 @@ final class Conjunctions {
       Part part,
       RowDemand demand,
       int blindRows,
+      Plan.@Nullable Merging merging,
       Builder builder,
       ToIntFunction<Item> counter) {
     List<Item> items = part.moves().stream().map(move -> item(block, move)).toList();
@@ -83,7 +85,7 @@ final class Conjunctions {
       Bound anywhere = new Bound(given.plus(needs), possible, false);
       members.add(
           new Plan.Member(
-              builder.build(item, move.method(), anywhere, RowDemand.all(live, demand.distinct())),
+              builder.build(item, move.method(), anywhere, demand.ofAll(live)),
               counter.applyAsInt(item),
               mentioned.toArray(),
               item.variables().certain().toArray(),
@@ -93,7 +95,7 @@ final class Conjunctions {
       planned = planned.after(item);
     }
     return new Plan.Conjunction(
-        members, given.toArray(), demand.live().toArray(), demand.distinct(), blindRows);
+        members, given.toArray(), demand.live().toArray(), demand.distinct(), blindRows, merging);
   }
 
   /** The items that mention any of some variables, a bit each. */

@@ -91,7 +91,7 @@ record Cycles(
   private Plan plan(List<Choices.Move> cycle, Bound before, RowDemand demand) {
     int origin = builder.freshSlot();
     int length = builder.freshSlot();
-    RowDemand all = RowDemand.all(demand.live(), demand.distinct());
+    RowDemand all = demand.ofAll(demand.live());
     List<Choices.Move> turned = new ArrayList<>(cycle);
     turned.addFirst(turned.removeLast());
     turned.replaceAll(Choices.Move::withAllKeys);

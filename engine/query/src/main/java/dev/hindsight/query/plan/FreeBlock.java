@@ -85,6 +85,7 @@ public final class FreeBlock {
         whole(),
         RowDemand.all(Slots.NONE, false),
         0,
+        null,
         (item, _, bound, _) ->
             switch (item.operation()) {
               case Pattern pattern -> pattern.match(false);

@@ -28,6 +28,12 @@ final class Normalizer {
   private final Variables.Analysis analysis = new Variables.Analysis();
   private final Volatility volatility = new Volatility(analysis);
   private final Set<Algebra> graphLeaves = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  /**
+   * The OPTIONALs that are being flattened below a filter which drops every row that they extend.
+   */
+  private final Set<Algebra> negations = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private final Shape shape;
   private final ShapeNumbers numbering;
   private final ExistsCases existsCases;
@@ -184,7 +190,10 @@ final class Normalizer {
           analysis.of(algebra).join(Variables.bound(Slots.of(context.graph()))));
       return;
     }
+    List<Algebra> negated =
+        Negations.below(algebra, analysis).stream().filter(negations::add).toList();
     flattenChained(draft, operand, outside, draws ? context.counting() : context);
+    negated.forEach(negations::remove);
     switch (algebra) {
       case Algebra.LeftJoin(_, var right, var conditions) -> {
         BlockDraft inner = new BlockDraft(numbering);
@@ -192,7 +201,12 @@ final class Normalizer {
             inner, right, left.possible(), (draws ? context.counting() : context).extending(left));
         Variables both = left.join(analysis.of(right));
         conditions.forEach(condition -> test(inner, condition, both, context));
-        draft.addTail(new Operation.Extension(inner.finish()), added, left);
+        draft.addTail(
+            negations.contains(algebra) && !draws
+                ? new Operation.Exists(inner.finish(), numbering.variable().slot(), false)
+                : new Operation.Extension(inner.finish()),
+            added,
+            left);
       }
       case Algebra.Minus(_, var right) -> {
         Variables others = analysis.of(right);
@@ -386,7 +400,7 @@ final class Normalizer {
     // A score that an EXISTS substitutes is tested before the sort.
     Algebra body =
         context.substituted().isEmpty() ? SearchLimit.pushedInto(rest[0], modifiers) : rest[0];
-    return subquery(top, body, modifiers, context);
+    return subquery(top, body, SubqueryModifiers.distinctFirst(modifiers), context);
   }
 
   /** The variables of a sorted SELECT, as they were written. */

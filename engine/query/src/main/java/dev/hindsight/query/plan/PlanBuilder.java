@@ -65,6 +65,7 @@ public final class PlanBuilder {
   private final Leaves leaves;
   private final int keySlot;
   private final SubqueryPlans subqueries;
+  private final Merges merges;
   private final WalkPlans walks = new WalkPlans(this);
   private final Set<Shortcut> shortcuts = EnumSet.noneOf(Shortcut.class);
   private int slots;
@@ -107,6 +108,7 @@ public final class PlanBuilder {
     keySlot = outline.slots();
     slots = keySlot + 1;
     subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot, new Cutoffs(this));
+    merges = new Merges(this, sources, choices.blindRows());
   }
 
   public static Built build(
@@ -117,11 +119,7 @@ public final class PlanBuilder {
       Counting counting,
       Leaves leaves) {
     PlanBuilder builder = new PlanBuilder(outline, choices, sources, mode, counting, leaves);
-    Plan plan =
-        builder.block(
-            outline.root(),
-            Bound.NOTHING,
-            new RowDemand(Slots.of(outline.shape().outputs()), false, Long.MAX_VALUE, true));
+    Plan plan = builder.block(outline.root(), Bound.NOTHING, RowDemand.of(outline.shape()));
     return new Built(
         plan,
         builder.slots,
@@ -140,19 +138,19 @@ public final class PlanBuilder {
       return valueJoins(block).onComputedKey(entry, demand);
     }
     List<Plan.Stage> stages = new ArrayList<>();
-    List<Plan.Stage> merges = new ArrayList<>();
+    List<Plan.Stage> returns = new ArrayList<>();
     for (int slot : hidden.toArray()) {
       int aside = slots++;
       stages.add(uncounted(new Plan.Bind(aside, new Operand.Variable(slot)), slot));
-      merges.add(uncounted(new Plan.Bind(slot, new Operand.Variable(aside)), aside));
+      returns.add(uncounted(new Plan.Bind(slot, new Operand.Variable(aside)), aside));
     }
     stages.add(
         uncounted(
             stages(
                 block,
                 parts(block, entry.without(hidden)),
-                RowDemand.all(demand.live().plus(hidden), demand.distinct()))));
-    stages.addAll(merges);
+                demand.ofAll(demand.live().plus(hidden)))));
+    stages.addAll(returns);
     return new Plan.Sequence(stages);
   }
 
@@ -200,16 +198,46 @@ public final class PlanBuilder {
     parts.addAll(Conjunctions.gather(block, cut.subList(computing, cut.size()), this::isLocal));
     int forgetting = forgetsOnCopy ? ComputedTerms.placeIn(block, parts) : 0;
 
+    RowDemand whole = block.draws() ? demand.listed() : demand;
+    if (spool == 0) {
+      return inTurn(block, parts, whole, forgetting);
+    }
+    // The first parts become one stage, whose rows may wait on disk.
+    List<Part> later = parts.subList(spool, parts.size());
+    Slots read = later.stream().map(part -> part.mentioned(block)).reduce(Slots.NONE, Slots::plus);
+    Plan first =
+        new Plan.External(
+            Operators.spooling(
+                inTurn(block, parts.subList(0, spool), whole.before(read), forgetting),
+                merges.countSlot(whole)));
+    List<Part> all = new ArrayList<>(later);
+    all.addFirst(
+        new Part(
+            parts.subList(0, spool).stream().flatMap(part -> part.moves().stream()).toList(),
+            null,
+            parts.getFirst().before(),
+            _ -> first));
+    return inTurn(block, all, whole, forgetting - spool + 1);
+  }
+
+  /**
+   * Parts that each feed the next. The one at {@code forgetting}, unless it is the first, lets the
+   * run forget terms.
+   */
+  private Plan inTurn(Block block, List<Part> planned, RowDemand demand, int forgetting) {
+    // Whatever may forget terms must see all that holds them.
+    int pinned =
+        planned.isEmpty() || !planned.getFirst().before().unit()
+            ? 0
+            : Math.clamp(forgetting + 1L, 1, planned.size());
+    List<Part> merging = merges.ordered(block, planned, demand, pinned);
+    List<Part> parts = merging == null ? planned : merging;
     Plan.Stage[] stages = new Plan.Stage[parts.size()];
-    boolean distinct = demand.distinct() && !block.draws();
-    Slots live = demand.live();
+    RowDemand wanted = demand;
     for (int at = parts.size() - 1; at >= 0; at--) {
       Part part = parts.get(at);
       Slots mentioned = part.mentioned(block);
-      RowDemand own =
-          part.before().unit()
-              ? new RowDemand(live, distinct, demand.rows(), demand.forgets())
-              : RowDemand.all(live, distinct);
+      RowDemand own = part.before().unit() ? wanted : wanted.repeated();
       Choices.Move first = part.moves().getFirst();
       Item item = block.items().get(first.position());
 
@@ -223,26 +251,15 @@ public final class PlanBuilder {
               part.moves().size() == 1 && part.join() == null
                   ? counter(item)
                   : Plan.Stage.UNCOUNTED,
-              mentioned.minus(live).toArray(),
+              mentioned.minus(wanted.live()).toArray(),
               shipped == null && mode == Mode.FRAGMENTS && !sources.isLocal(item.id())
                   ? Part.anchor(block, parts, at)
                   : at);
-      live = live.plus(mentioned);
+      wanted = wanted.before(mentioned);
     }
-    return spool == 0 ? new Plan.Sequence(List.of(stages)) : spooling(List.of(stages), spool);
-  }
-
-  /** Makes one stage of the first few, whose rows may wait on disk. */
-  private static Plan spooling(List<Plan.Stage> stages, int count) {
-    List<Plan.Stage> outer = new ArrayList<>();
-    outer.add(
-        uncounted(
-            new Plan.External(Operators.spooling(new Plan.Sequence(stages.subList(0, count))))));
-    for (Plan.Stage stage : stages.subList(count, stages.size())) {
-      int anchor = Math.max(stage.anchor(), count) - count + 1;
-      outer.add(new Plan.Stage(stage.plan(), stage.item(), stage.dead(), anchor));
-    }
-    return new Plan.Sequence(outer);
+    return merging == null
+        ? new Plan.Sequence(List.of(stages))
+        : merges.pipeline(block, parts, List.of(stages), demand, pinned);
   }
 
   /** Whether the item's data is where the plan that is being built will run. */
@@ -258,7 +275,13 @@ public final class PlanBuilder {
     return part.moves().size() == 1
         ? item(block.items().get(first.position()), first.method(), part.before(), demand)
         : Conjunctions.plan(
-            block, part, demand, choices.blindRows(), this::item, this::memberCounter);
+            block,
+            part,
+            demand,
+            choices.blindRows(),
+            merges.of(block, demand),
+            this::item,
+            this::memberCounter);
   }
 
   private int memberCounter(Item item) {
@@ -388,7 +411,7 @@ public final class PlanBuilder {
 
   private Plan item(Item item, Choices.Method method, Bound bound, RowDemand demand) {
     Bound many = new Bound(bound.certain(), bound.possible(), false);
-    RowDemand all = RowDemand.all(demand.live(), demand.distinct());
+    RowDemand all = demand.ofAll(demand.live());
     return switch (item.operation()) {
       case Pattern pattern -> {
         pattern.places().forEach(this::noted);
@@ -425,19 +448,7 @@ public final class PlanBuilder {
             shared.toArray());
       }
       case Operation.Union(var branches) ->
-          new Plan.Union(
-              branches.stream()
-                  .map(
-                      branch ->
-                          block(
-                              branch,
-                              bound,
-                              new RowDemand(
-                                  demand.live(),
-                                  demand.distinct(),
-                                  demand.rows(),
-                                  demand.forgets())))
-                  .toList());
+          new Plan.Union(branches.stream().map(branch -> block(branch, bound, demand)).toList());
       case Operation.Values(Algebra.Values(var columns, var rows), _) -> {
         rows.forEach(row -> row.forEach(this::noted));
         yield new Plan.Values(columns.stream().mapToInt(Integer::intValue).toArray(), rows);
@@ -464,6 +475,10 @@ public final class PlanBuilder {
 
   void expect(Algebra modifier, Block body, long rows) {
     expectedBytes = Math.max(expectedBytes, ShardMemory.bytes(modifier, body, rows, sources));
+  }
+
+  Merges merges() {
+    return merges;
   }
 
   int freshSlot() {

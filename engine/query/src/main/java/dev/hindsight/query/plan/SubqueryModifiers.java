@@ -6,6 +6,7 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What a subquery's modifiers ask of the rows below them. */
 final class SubqueryModifiers {
@@ -31,6 +32,25 @@ final class SubqueryModifiers {
     return false;
   }
 
+  /**
+   * Modifiers that drop repeats before they sort, if the sort reads only what is selected. It then
+   * has fewer rows, and a LIMIT reaches it.
+   */
+  static List<Algebra> distinctFirst(List<Algebra> modifiers) {
+    int at = modifiers.size() - 3;
+    if (at < 0
+        || !(modifiers.get(at) instanceof Algebra.Distinct distinct)
+        || !(modifiers.get(at + 1) instanceof Algebra.Project project)
+        || !(modifiers.get(at + 2) instanceof Algebra.Order order)
+        || !Slots.of(project.slots())
+            .containsAll(new Variables.Analysis().mentioned(order.expressions()))) {
+      return modifiers;
+    }
+    return Stream.concat(
+            modifiers.subList(0, at).stream(), Stream.of(project, order, distinct, project))
+        .toList();
+  }
+
   /** The demand on a modifier's input, given that on its output. */
   static RowDemand below(Algebra modifier, RowDemand above) {
     Slots read = new Variables.Analysis().mentioned(expressions(modifier));
@@ -48,12 +68,21 @@ final class SubqueryModifiers {
               above.live().and(Slots.of(slots)), above.distinct(), above.rows(), above.forgets());
       case Algebra.Order _ ->
           new RowDemand(above.live().plus(read), above.distinct(), Long.MAX_VALUE, above.forgets());
-      case Algebra.Group(_, var keys, var aggregates) ->
-          new RowDemand(
-              Slots.of(keys).plus(read),
-              aggregates.stream().allMatch(Aggregate::ignoresRepeats),
-              Long.MAX_VALUE,
-              above.forgets());
+      case Algebra.Group(_, var keys, var aggregates) -> {
+        boolean distinct = aggregates.stream().allMatch(Aggregate::ignoresRepeats);
+        yield new RowDemand(
+            Slots.of(keys).plus(read),
+            distinct,
+            Long.MAX_VALUE,
+            above.forgets(),
+            !distinct && aggregates.stream().allMatch(Aggregate::takesCounts),
+            aggregates.stream()
+                .map(
+                    each ->
+                        Slots.of(keys).plus(new Variables.Analysis().mentioned(each.arguments())))
+                .distinct()
+                .toList());
+      }
       default -> throw new IllegalArgumentException("not a modifier: " + modifier);
     };
   }

@@ -85,10 +85,11 @@ record SubqueryPlans(
           builder.block(subquery.body(), new Bound(given, given, given.isEmpty()), demand));
     }
     Algebra modifier = subquery.modifiers().get(depth);
-    RowDemand below = SubqueryModifiers.below(modifier, demand);
+    RowDemand below = builder.merges().allowed(SubqueryModifiers.below(modifier, demand));
     if (!builder.isInFragment()
         && mode == PlanBuilder.Mode.FRAGMENTS
-        && subquery.substituted().isEmpty()) {
+        && subquery.substituted().isEmpty()
+        && subquery.readsBody(depth)) {
       Plan count = quickCount(modifier, subquery.body(), demand);
       Plan inStores = count != null ? count : reduced(subquery, modifier, below, needed);
       if (inStores != null) {
@@ -103,7 +104,7 @@ record SubqueryPlans(
           default -> Long.MAX_VALUE;
         };
     Plan input = subquery(subquery, depth + 1, below, neededBelow);
-    Plan plan = SubqueryModifiers.apply(modifier, input, needed);
+    Plan plan = builder.merges().counting(SubqueryModifiers.apply(modifier, input, needed), below);
     if (builder.isInFragment() && subquery.substituted().isEmpty() && subquery.readsBody(depth)) {
       builder.expect(
           modifier, subquery.body(), modifier instanceof Algebra.Order ? needed : demand.rows());

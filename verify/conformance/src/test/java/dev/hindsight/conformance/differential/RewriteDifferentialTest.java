@@ -12,9 +12,11 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.ParsedQuery.Place;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.EnumSet;
@@ -146,7 +148,7 @@ class RewriteDifferentialTest {
           check(federation, whole, query, plans, seed);
           check(federation, other, query, plans, seed);
           // Both judges let a path between variables match a term that the graph lacks.
-          if (now.isPlain() && !query.text().contains(":absent")) {
+          if (now.isPlain() && form != RewriteForm.GRAPHS && !query.text().contains(":absent")) {
             judge(now, query, seed);
           }
         }
@@ -187,7 +189,7 @@ class RewriteDifferentialTest {
     if (specified == null) {
       return;
     }
-    String expected = Specification.text(specified, query.ordered());
+    String expected = Specification.text(asRead(parsed, specified), query.ordered());
     for (Query asked :
         List.of(
             federation.query(parsed, sight.stores),
@@ -195,7 +197,10 @@ class RewriteDifferentialTest {
             federation.query(parsed, sight.stores).on(federation.copy(Coverage.ALL)))) {
       String actual =
           query.outcome(
-              () -> federation.select(asked.replay(sight.catalog, asked.deadline()), plans));
+              () ->
+                  asRead(
+                      parsed,
+                      federation.select(asked.replay(sight.catalog, asked.deadline()), plans)));
       if (!actual.equals(expected)) {
         failures.add(
             "world %d at version %d in stores %x: %s\nexpected %s\nbut got  %s\n%s"
@@ -219,6 +224,35 @@ class RewriteDifferentialTest {
 
   private static long count(Class<? extends Algebra> operator, ParsedQuery query) {
     return query.shape().root().parts().filter(operator::isInstance).count();
+  }
+
+  /**
+   * What a caller makes of some solutions: a template's triples, the resources to describe, or all.
+   */
+  private static List<List<Term>> asRead(ParsedQuery parsed, List<List<Term>> rows) {
+    Stream<List<Term>> read =
+        switch (parsed.form()) {
+          case DESCRIBE ->
+              rows.stream().flatMap(List::stream).map(Collections::singletonList).distinct();
+          case CONSTRUCT ->
+              rows.stream()
+                  .flatMap(
+                      row ->
+                          parsed.template().stream()
+                              .map(
+                                  triple ->
+                                      Stream.of(
+                                              triple.subject(), triple.predicate(), triple.object())
+                                          .map(
+                                              place ->
+                                                  place instanceof Place.Output(int index)
+                                                      ? row.get(index)
+                                                      : ((Place.Fixed) place).term())
+                                          .toList()))
+                  .distinct();
+          default -> rows.stream();
+        };
+    return read.toList();
   }
 
   private void judge(World world, RandomQuery.Drawn query, long seed) {

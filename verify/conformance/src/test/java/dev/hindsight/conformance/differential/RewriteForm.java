@@ -12,7 +12,7 @@ import java.util.Set;
  */
 enum RewriteForm {
   DISTINCT(
-      Set.of(Shortcut.REORDERED_JOIN),
+      Set.of(Shortcut.REORDERED_JOIN, Shortcut.MERGED_ROWS, Shortcut.TESTED_BRANCH),
       "SELECT DISTINCT %var %from { %where }",
       "SELECT DISTINCT ?a ?d %from { %where }",
       "SELECT DISTINCT ?d ?e ?v %from { %where }",
@@ -27,7 +27,7 @@ enum RewriteForm {
       "SELECT ?d (COUNT(*) AS ?n) %from { %where } GROUP BY ?d ORDER BY DESC(?n) ?d %limit"),
 
   COUNTS(
-      Set.of(),
+      Set.of(Shortcut.MERGED_ROWS, Shortcut.COUNTED_BRANCH, Shortcut.LIST_LENGTHS),
       "SELECT (%counting AS ?n) %from { %where }",
       "SELECT ?a (%counting AS ?n) %from { %where } GROUP BY ?a",
       "SELECT ?d ?e (%counting AS ?n) (%counting AS ?m) %from { %where } GROUP BY ?d ?e",
@@ -37,10 +37,12 @@ enum RewriteForm {
       "SELECT ?c (SUM(?n) AS ?m) %from { ?c %edge ?a { SELECT ?a (COUNT(*) AS ?n) { %where } GROUP BY ?a } } GROUP BY ?c"),
 
   SEVERAL_AGGREGATES(
-      Set.of(),
+      Set.of(Shortcut.ZIPPED_BRANCHES),
       "SELECT ?a (%ignoring AS ?n) (%ignoring AS ?m) (%ignoring AS ?o) %from { %where } GROUP BY ?a",
       "SELECT ?a (%aggregate AS ?n) (%aggregate AS ?m) (%aggregate AS ?o) %from { %star %extra } GROUP BY ?a",
       "SELECT (%aggregate AS ?n) (%aggregate AS ?m) %from { %where }",
+      "SELECT ?a (COUNT(DISTINCT ?b) AS ?n) (MAX(?c) AS ?m) (COUNT(DISTINCT ?d) AS ?o) %from { %star %extra } GROUP BY ?a",
+      "SELECT ?a (SUM(?v) AS ?n) (COUNT(?e) AS ?m) (COUNT(DISTINCT ?d) AS ?o) (COUNT(*) AS ?r) %from { %join ?a :p2 ?v OPTIONAL { %bound %edge ?e } } GROUP BY ?a",
       "SELECT ?a (COUNT(DISTINCT ?e) AS ?n) (COUNT(DISTINCT ?f) AS ?m) (%aggregate AS ?o) %from"
           + " { ?a %edge ?b OPTIONAL { ?a %edge ?e } OPTIONAL { ?a %edge ?f } OPTIONAL { ?a :p2 ?v }"
           + " BIND(?b AS ?c) BIND(?a AS ?d) } GROUP BY ?a"),
@@ -54,6 +56,7 @@ enum RewriteForm {
   OPTIONAL_AS_NEGATION(
       Set.of(),
       "SELECT * %from { ?a %edge ?b OPTIONAL { ?b %edge ?e . ?e :p2 ?v FILTER(?v > 1) } FILTER(!BOUND(?e)) }",
+      "SELECT * %from { { ?a %edge ?b OPTIONAL { ?b %edge ?e } } UNION { ?a :p2 ?v OPTIONAL { ?a %edge ?f OPTIONAL { ?f %edge ?e } } } ?a %edge %node FILTER(!BOUND(?e)) }",
       "SELECT ?a ?w ?e %from { ?a :p2 ?w OPTIONAL { ?e :p2 ?v FILTER(?v > ?w) } FILTER(!BOUND(?v)) }",
       "SELECT ?a ?f (COUNT(*) AS ?n) %from { %join %optional %optional FILTER(!BOUND(%var)) } GROUP BY ?a ?f",
       "SELECT * %from { ?a %edge ?e { ?b %edge %node OPTIONAL { ?b %edge ?e } FILTER(!BOUND(?e)) } }",
@@ -157,6 +160,13 @@ enum RewriteForm {
       "SELECT * %from { ?a :p2 ?v ; %link+ ?b FILTER(?v = 'a' || ?b = %node || ?a = %node) }",
       "SELECT ?a ?d %from { %where FILTER(STR(%bound) IN (%text, %text, %node, 'a')) }",
       "SELECT ?a ?k %from { %join BIND(STR(%var) AS ?k) FILTER(?k = %text) }"),
+
+  GRAPHS(
+      Set.of(Shortcut.ZIPPED_BRANCHES, Shortcut.MERGED_ROWS),
+      "CONSTRUCT { ?a :x ?b . ?a :y ?c . ?a :z ?d . %bound :w %var } %from { %where }",
+      "CONSTRUCT { ?a :x ?b . ?a :y ?c . ?a :z ?d } %from { %star %extra }",
+      "CONSTRUCT { ?a :x ?d } %from { %where }",
+      "DESCRIBE ?b ?d ?e %from { %where }"),
 
   ALL_ROWS(Set.of(), "SELECT ?a ?v %from { %where }");
 

@@ -1,0 +1,28 @@
+package dev.hindsight.operators;
+
+/**
+ * Whether a search for repeated rows pays. While it does not, ever more rows go unsearched between
+ * two tries, so it costs a small share of the work, and misses few more rows than it has seen.
+ */
+final class Payoff {
+  /** What hashing a row costs, in index look-ups. */
+  private static final double SEARCH_COST = 0.25;
+
+  private static final int SKIPPED_PER_SEARCHED = 7;
+
+  private long searched;
+  private long skipping;
+
+  /** How many of the next so many rows are to go unsearched. */
+  int skip(int rows) {
+    int skipped = (int) Math.min(rows, skipping);
+    skipping -= skipped;
+    return skipped;
+  }
+
+  /** Hears of the repeats among some rows, each of which saves so many look-ups. */
+  void found(int repeats, int rows, double worth) {
+    searched += rows;
+    skipping = repeats * worth < rows * SEARCH_COST ? SKIPPED_PER_SEARCHED * searched : 0;
+  }
+}

@@ -1,0 +1,77 @@
+package dev.hindsight.operators;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link SideJoin}s of one input batch. A side that is dearer than the cross product of the
+ * rows so far is tried again each time that those have doubled, so neither costs many times the
+ * other.
+ */
+final class SideJoins {
+  private static final int MOST_KEPT = 4;
+
+  private final List<SideJoin> built = new ArrayList<>(0);
+
+  // By the member that a side begins with: the reads that it would be worth, and those it failed
+  // with.
+  private long[] worth = {};
+  private long[] failedWith = {};
+
+  private long dear;
+
+  /** The members whose side has had its chance for now, and failed. */
+  long dear() {
+    return dear;
+  }
+
+  boolean isDear(int member) {
+    return (dear >>> member & 1) != 0;
+  }
+
+  /**
+   * The side, ready to be joined to some rows, or null.
+   *
+   * @param allowance what it may read before other orders must be weighed
+   */
+  @Nullable SideJoin ready(SideJoin side, JoinStep first, Batch rows, long allowance) {
+    for (SideJoin known : built) {
+      if (side.adopt(known)) {
+        return side;
+      }
+    }
+    if (rows.size() < SideJoin.LEAST_ROWS) {
+      return null;
+    }
+    if (worth.length == 0) {
+      worth = new long[Plan.Conjunction.MAX_MEMBERS];
+      failedWith = new long[worth.length];
+    }
+    int member = first.member();
+    worth[member] += side.worthwhileReads(rows);
+    if (isDear(member) && worth[member] < 2 * failedWith[member]) {
+      return null;
+    }
+    dear &= ~(1L << member);
+    long reads = Math.min(worth[member], Math.max(allowance, 2 * failedWith[member]));
+    if (side.build(rows.columns().length, reads)) {
+      if (built.size() == MOST_KEPT) {
+        built.removeFirst().release();
+      }
+      built.add(side);
+      return side;
+    }
+    side.release();
+    if (reads == worth[member] || first.fanOut() > 0 || failedWith[member] > 0) {
+      dear |= 1L << member;
+      failedWith[member] = Math.max(1, reads);
+    }
+    return null;
+  }
+
+  void release() {
+    built.forEach(SideJoin::release);
+    built.clear();
+  }
+}
