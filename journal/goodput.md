@@ -38,7 +38,7 @@ One `hubs` query of 49d115d8 failed, for a reason that was not kept.
 ## What each change gained
 
 - **A driver loop for each four cores, in huge pages.** Six were 83% busy at 90,000. Eight sent 100,000. The two were not measured apart.
-- **ZGC for a gateway of over eight loops.** G1 paused for 15 to 22 ms about every 1.4 s, and ZGC for about 1. In run 5, loops and collector took 0.181 ms a query under G1 and 0.180 under ZGC.
+- **ZGC for a gateway of over eight loops,** [since undone](gateway-collector.md). G1 paused for 15 to 22 ms about every 1.4 s, and ZGC for about 1. In run 5, loops and collector took 0.181 ms a query under G1 and 0.180 under ZGC.
   Run 7's 0.213 against run 2's 0.186 may hide a cost at the larger size; seed, draws and host differ too. The soft limit follows the loops, and the process peaks at 10 GB, where it took 7.8.
 - **Recounts back off.** Every ten seconds both gateways' queries waited 40 to 200 ms. A profile by tenths of a second showed replicas counting all their stores at once, on up to eight cores with the compiling that followed.
   A store that keeps changing and proves right now pauses for up to 160 s. In the last 200 s of run 7 no second had a p99 over 28. I first blamed the ledger's tick, and objects that connections keep.

@@ -111,14 +111,9 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     return memoryMib / config.nodes().size() >= 512;
   }
 
-  /**
-   * A paused replica's queries go to its peers. Every query waits for a paused ledger. Many loops
-   * fill a heap so fast that their pauses would set the p99.
-   */
+  /** A paused replica's queries go to its peers, but every query waits for a paused ledger. */
   private boolean mustNotPause(NodeConfig node) {
-    return node.has(Role.LEDGER)
-        || node.has(Role.RELAY)
-        || (node.has(Role.GATEWAY) && loops(node) > FEW_CORES);
+    return node.has(Role.LEDGER) || node.has(Role.RELAY);
   }
 
   /** A gateway's collector has the cores of the loops that it has stopped. */
