@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClosureOperator implements Operator {
   /** What one run keeps. */
-  private record Memory(PathGraph graph, KnownPaths known, PathListing listing) {
+  private record Memory(PairVerdicts pairs, PathListing listing) {
     Memory(PathGraph graph) {
-      this(graph, new KnownPaths(graph), new PathListing(graph));
+      this(new PairVerdicts(graph), new PathListing(graph));
     }
   }
 
@@ -35,9 +35,12 @@ final class ClosureOperator implements Operator {
         input.column(plan.end()) == null
             ? input.range(0, 0)
             : input.where(row -> isAimed(input, row));
+    if (aimed.size() == input.size()) {
+      return memory.pairs.filter(input, sink);
+    }
     Batch free = aimed.size() == 0 ? input : input.where(row -> !isAimed(input, row));
-    return (aimed.size() == 0 || new PathSearch(memory.graph, memory.known, aimed, sink).complete())
-        && (free.size() == 0 || memory.listing.run(free, sink));
+    return (aimed.size() == 0 || memory.pairs.filter(aimed, sink))
+        && memory.listing.run(free, sink);
   }
 
   private boolean isAimed(Batch input, int row) {

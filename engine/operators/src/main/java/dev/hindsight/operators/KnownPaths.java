@@ -38,7 +38,10 @@ final class KnownPaths {
     Verdict[] verdicts = new Verdict[starts.length];
     Arrays.fill(verdicts, Verdict.UNDECIDED);
     visits = starts.length;
-    if (starts.length <= search.lanes() || !graph.plan.transitive()) {
+    if (starts.length <= search.lanes()
+        || !graph.plan.transitive()
+        || isConstant(starts)
+        || (graph.backward != null && isConstant(ends))) {
       walk(IntStream.range(0, starts.length).toArray(), starts, starts, ends, verdicts);
       return verdicts;
     }
@@ -62,6 +65,10 @@ final class KnownPaths {
     }
     walk(walked.build().toArray(), startComponents, starts, ends, verdicts);
     return verdicts;
+  }
+
+  private static boolean isConstant(int[] nodes) {
+    return IntStream.of(nodes).allMatch(node -> node == nodes[0]);
   }
 
   /** Walks for some pairs. Starts that have equal keys reach the same ends. */

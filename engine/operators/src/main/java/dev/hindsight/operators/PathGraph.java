@@ -59,6 +59,10 @@ final class PathGraph {
     return run.batchRows() / 4 + 1 + (long) PLAIN_WORK_PER_ROW * rows;
   }
 
+  boolean isLarge(Batch rows) {
+    return rows.size() > run.batchRows() / 8;
+  }
+
   /** The node that each row has in a slot. */
   int[] nodesOf(Batch batch, int slot) {
     int[][] columns = batch.columns(slotsOfNode(slot));
@@ -141,6 +145,11 @@ final class PathGraph {
       this.given = given;
     }
 
+    /** Gives rows that bind the near end of an edge its far end. */
+    Operator step() {
+      return requireNonNull(step);
+    }
+
     /** Whether all of a node's edges are known. */
     boolean isExpanded(int node) {
       return expanded.get(node);
@@ -184,8 +193,7 @@ final class PathGraph {
     /** Asks for the edges of some nodes. Past so many it stops, and they stay unexpanded. */
     private void expand(int[] some, long mostEdges) {
       int before = edges;
-      requireNonNull(step)
-          .run(
+      step().run(
               run,
               rowsOf(some, given),
               steps -> {

@@ -27,6 +27,9 @@ final class PathListing {
   private int[] otherSlots = {};
   private @Nullable TupleSet others;
 
+  private boolean isFirst = true;
+  private @Nullable SingleWalk single;
+
   PathListing(PathGraph graph) {
     this.graph = graph;
     plan = graph.plan;
@@ -34,18 +37,33 @@ final class PathListing {
   }
 
   boolean run(Batch input, Sink sink) {
-    int[] starts = graph.nodesOf(input, plan.start());
-    RowGroups groups;
-    if (plan.merges()) {
-      groups = merged(input, sink);
-    } else {
-      search.clear();
-      groups = RowGroups.by(starts);
+    RowGroups merged = plan.merges() ? merged(input, sink) : null;
+    if (merged == null) {
+      startAfresh();
     }
     destination = null;
-    boolean wanted = new Listing(input, starts, groups, sink).complete();
+    boolean wanted = list(input, merged, sink);
     destination = wanted && plan.merges() ? sink.destination() : null;
     return wanted;
+  }
+
+  /** The first walk of a run keeps no edges if it has one lane, since it is likely to be the last. */
+  private boolean list(Batch input, @Nullable RowGroups merged, Sink sink) {
+    boolean hasOneLane = (merged == null ? input.size() : merged.count()) == 1;
+    if (isFirst && hasOneLane && plan.transitive() && plan.carried().length == 0) {
+      single = new SingleWalk(graph);
+    }
+    isFirst = false;
+    if (single != null && hasOneLane) {
+      return single.run(input, sink);
+    }
+    int[] starts = graph.nodesOf(input, plan.start());
+    return new Listing(input, starts, merged == null ? RowGroups.by(starts) : merged, sink).complete();
+  }
+
+  private void startAfresh() {
+    search.clear();
+    single = null;
   }
 
   /**
@@ -62,8 +80,8 @@ final class PathListing {
         || destination == null
         || !Objects.equals(destination, sink.destination())
         || !Arrays.equals(slots, otherSlots)) {
-      search.clear();
-      keys = new TupleSet(slots.length);
+      startAfresh();
+ keys = new TupleSet(slots.length);
     }
     others = keys;
     otherSlots = slots;

@@ -11,22 +11,32 @@ import org.jspecify.annotations.Nullable;
  * out. Rows leave as soon as they are known to be connected.
  */
 final class PathSearch {
+  /** Hears of each row that is decided. */
+  interface Listener {
+    void decided(int row, boolean isConnected);
+  }
+
   /** Most paths of many rows are so short that they run out before this much work for each. */
   private static final int FIRST_LOOK_PER_ROW = 16;
 
-  private static final int GROWTH = 32;
+  /** A look passes over the edges of each node that it visits, which costs about so much work. */
+  private static final int LOOK_COST = 4;
+
+  private static final int FEW_ROWS = 16;
 
   private final PathGraph graph;
   private final KnownPaths known;
   private final Batch rows;
   private final Sink sink;
+ private final Listener listener;
   private final @Nullable FirstMatches exists;
   private final int[] starts;
   private final int[] ends;
   private final boolean[] decided;
   private boolean wanted = true;
 
-  PathSearch(PathGraph graph, KnownPaths known, Batch rows, Sink sink) {
+  PathSearch(PathGraph graph, KnownPaths known, Batch rows, Sink sink, Listener listener) {
+ this.listener = listener;
     this.graph = graph;
     this.known = known;
     this.rows = rows;
@@ -42,22 +52,23 @@ final class PathSearch {
    * What is explored for them serves the others too.
    */
   boolean complete() {
+    long plainWork = graph.plainWork(rows.size());
+    // Beside the work of a large batch, a few more rounds cost little.
+    if (graph.edges() == 0 && graph.isLarge(rows)) {
+      search(1, plainWork / 4);
+    }
     if (rows.size() > 1) {
-      search(open(rows.size()), graph.plainWork(rows.size()));
+      search(rows.size(), plainWork);
     }
-    for (long most = 1; wanted; most *= GROWTH) {
-      int[] some = open(most);
-      if (some.length == 0) {
-        break;
-      }
-      search(some, Long.MAX_VALUE);
-    }
+    search(1, Long.MAX_VALUE);
+    search(FEW_ROWS, Long.MAX_VALUE);
+    search(rows.size(), Long.MAX_VALUE);
     return wanted;
   }
 
   /** The first so many rows that are neither decided nor settled by another row's match. */
-  private int[] open(long most) {
-    int[] open = new int[(int) Math.min(most, decided.length)];
+  private int[] open(int most) {
+ int[] open = new int[Math.min(most, decided.length)];
     int count = 0;
     for (int row = 0; row < decided.length && count < open.length; row++) {
       open[count] = row;
@@ -70,9 +81,12 @@ final class PathSearch {
     return !decided[row] && (exists == null || exists.isOpen(rows, row));
   }
 
-  /** Decides some rows, unless that takes more than so many nodes and edges. */
-  private void search(int[] some, long mostWork) {
-    int[] open = some;
+  /** Decides the first so many open rows, unless that takes more than so many nodes and edges. */
+  private void search(int mostRows, long mostWork) {
+    int[] open = open(mostRows);
+    if (!wanted || open.length == 0) {
+      return;
+    }
     // The optimizer chose the direction, so that gets a head start.
     long headStart = graph.plainWork(open.length);
     PathGraph.Frontier ahead = frontier(graph.forward, starts, open);
@@ -98,7 +112,7 @@ final class PathSearch {
         if (!wanted || open.length == 0 || work >= mostWork) {
           return;
         }
-        nextLook = work + known.visits();
+        nextLook = work + LOOK_COST * known.visits();
         if (open.length < before) {
           ahead = frontier(graph.forward, starts, open);
           behind = null;
@@ -125,6 +139,9 @@ final class PathSearch {
     int count = 0;
     for (int at = 0; at < open.length; at++) {
       decided[open[at]] = exhausted || verdicts[at] != Verdict.UNDECIDED;
+      if (decided[open[at]]) {
+        listener.decided(open[at], verdicts[at] == Verdict.CONNECTED);
+      }
       connected[count] = open[at];
       count += verdicts[at] == Verdict.CONNECTED ? 1 : 0;
     }

@@ -34,9 +34,7 @@ final class ReachesOperator implements Operator {
     long allowed = graph.plainWork(input.size());
     for (Batch rows = input; rows.size() > 0; allowed *= GROWTH) {
       int[] starts = graph.nodesOf(rows, path.start());
-      // A start that is known to pass needs no more edges.
-      PathGraph.Frontier frontier =
-          graph.forward.from(IntStream.of(starts).filter(start -> !marks.passes(start)).toArray());
+      PathGraph.Frontier frontier = graph.forward.from(marks.undecided(starts));
       frontier.explore(allowed);
       marks.update();
       if (!rows.where(row -> marks.passes(starts[row])).pushTo(sink)) {
@@ -54,7 +52,9 @@ final class ReachesOperator implements Operator {
   private final class Marks {
     final PathGraph graph;
     private final PathGraph.Side backward;
-    private final BitSet goals = new BitSet();
+    
+/** The goals, and the nodes that lead to one. */
+private final BitSet useful = new BitSet();
 
     /** The nodes from which one known edge or more lead to a goal. */
     private final BitSet leading = new BitSet();
@@ -69,7 +69,18 @@ final class ReachesOperator implements Operator {
     }
 
     boolean passes(int start) {
-      return leading.get(start) || (path.reflexive() && goals.get(start));
+      return (path.reflexive() ? useful : leading).get(start);
+    }
+
+    /** A start that is known to pass needs no more edges. */
+    int[] undecided(int[] starts) {
+      int[] undecided = new int[starts.length];
+      int count = 0;
+      for (int start : starts) {
+        undecided[count] = start;
+        count += passes(start) ? 0 : 1;
+      }
+      return Arrays.copyOf(undecided, count);
     }
 
     /** Takes in the nodes and edges that have been found since the last time. */
@@ -78,8 +89,8 @@ final class ReachesOperator implements Operator {
         int edge = ++markedEdges;
         int source = backward.target(edge);
         int target = graph.forward.target(edge);
-        if (!leading.get(source) && (goals.get(target) || leading.get(target))) {
-          leading.set(source);
+        if (!leading.get(source) && useful.get(target)) {
+ leading.set(source); useful.set(source);
           markBehind(source);
         }
       }
@@ -93,9 +104,8 @@ final class ReachesOperator implements Operator {
 
     private boolean addGoals(Batch found) {
       for (int node : graph.nodesOf(found, path.end())) {
-        goals.set(node);
-        if (!leading.get(node)) {
-          markBehind(node);
+        if (!useful.get(node)) {
+ useful.set(node); markBehind(node);
         }
       }
       return true;
@@ -108,8 +118,8 @@ final class ReachesOperator implements Operator {
         for (int edge = backward.lastEdgeOf(node); edge != 0; edge = backward.previous(edge)) {
           int source = backward.target(edge);
           if (!leading.get(source)) {
-            leading.set(source);
-            stack = depth < stack.length ? stack : Arrays.copyOf(stack, 2 * depth);
+            leading.set(source); useful.set(source);
+ stack = depth < stack.length ? stack : Arrays.copyOf(stack, 2 * depth);
             stack[depth++] = source;
           }
           graph.run.spend(1);
