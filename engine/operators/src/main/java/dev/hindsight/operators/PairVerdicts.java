@@ -51,7 +51,8 @@ final class PairVerdicts {
         (at, isConnected) -> verdicts[numbers[unknown[at]]] = isConnected ? CONNECTED : APART;
     return rows.keep(connected, connectedCount).pushTo(sink)
         && (unknownCount == 0
-            || new PathSearch(graph, known, rows.keep(unknown, unknownCount), sink, noting).complete());
+            || new PathSearch(graph, known, rows.keep(unknown, unknownCount), sink, noting)
+                .complete());
   }
 
   private int[] numbersOf(Batch rows) {

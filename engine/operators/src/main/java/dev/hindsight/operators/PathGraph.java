@@ -140,6 +140,10 @@ final class PathGraph {
     private int[] target = new int[16];
     private int[] previous = new int[16];
 
+    // The nodes that it has asked for, and the edges that came.
+    private long askedNodes;
+    private long foundEdges;
+
     private Side(@Nullable Operator step, int given) {
       this.step = step;
       this.given = given;
@@ -190,16 +194,25 @@ final class PathGraph {
       lastEdge[near] = edges;
     }
 
+    /** How many nodes are unlikely to have over so many edges, by those asked for so far. */
+    private int nodesWithin(long mostEdges) {
+      double degree = Math.max(1, 1.5 * foundEdges / Math.max(1, askedNodes));
+      return Math.clamp((long) (mostEdges / degree), 1, run.batchRows());
+    }
+
     /** Asks for the edges of some nodes. Past so many it stops, and they stay unexpanded. */
     private void expand(int[] some, long mostEdges) {
       int before = edges;
-      step().run(
+      step()
+          .run(
               run,
               rowsOf(some, given),
               steps -> {
                 add(steps);
                 return edges - before <= mostEdges;
               });
+      askedNodes += some.length;
+      foundEdges += edges - before;
       if (edges - before <= mostEdges) {
         for (int node : some) {
           expanded.set(node);
@@ -245,7 +258,7 @@ final class PathGraph {
     long advance(long mostEdges) {
       int first = head;
       int count = 0;
-      for (long most = Math.min(run.batchRows(), mostEdges); count < most && head < tail; head++) {
+      for (int most = side.nodesWithin(mostEdges); count < most && head < tail; head++) {
         if (side.isExpanded(queue[head])) {
           offerNeighbours(queue[head]);
         } else {

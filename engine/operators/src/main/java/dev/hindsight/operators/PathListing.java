@@ -47,7 +47,9 @@ final class PathListing {
     return wanted;
   }
 
-  /** The first walk of a run keeps no edges if it has one lane, since it is likely to be the last. */
+  /**
+   * The first walk of a run keeps no edges if it has one lane, since it is likely to be the last.
+   */
   private boolean list(Batch input, @Nullable RowGroups merged, Sink sink) {
     boolean hasOneLane = (merged == null ? input.size() : merged.count()) == 1;
     if (isFirst && hasOneLane && plan.transitive() && plan.carried().length == 0) {
@@ -58,7 +60,8 @@ final class PathListing {
       return single.run(input, sink);
     }
     int[] starts = graph.nodesOf(input, plan.start());
-    return new Listing(input, starts, merged == null ? RowGroups.by(starts) : merged, sink).complete();
+    return new Listing(input, starts, merged == null ? RowGroups.by(starts) : merged, sink)
+        .complete();
   }
 
   private void startAfresh() {
@@ -81,7 +84,7 @@ final class PathListing {
         || !Objects.equals(destination, sink.destination())
         || !Arrays.equals(slots, otherSlots)) {
       startAfresh();
- keys = new TupleSet(slots.length);
+      keys = new TupleSet(slots.length);
     }
     others = keys;
     otherSlots = slots;

@@ -28,7 +28,7 @@ final class PathSearch {
   private final KnownPaths known;
   private final Batch rows;
   private final Sink sink;
- private final Listener listener;
+  private final Listener listener;
   private final @Nullable FirstMatches exists;
   private final int[] starts;
   private final int[] ends;
@@ -36,7 +36,7 @@ final class PathSearch {
   private boolean wanted = true;
 
   PathSearch(PathGraph graph, KnownPaths known, Batch rows, Sink sink, Listener listener) {
- this.listener = listener;
+    this.listener = listener;
     this.graph = graph;
     this.known = known;
     this.rows = rows;
@@ -68,7 +68,7 @@ final class PathSearch {
 
   /** The first so many rows that are neither decided nor settled by another row's match. */
   private int[] open(int most) {
- int[] open = new int[Math.min(most, decided.length)];
+    int[] open = new int[Math.min(most, decided.length)];
     int count = 0;
     for (int row = 0; row < decided.length && count < open.length; row++) {
       open[count] = row;

@@ -52,9 +52,9 @@ final class ReachesOperator implements Operator {
   private final class Marks {
     final PathGraph graph;
     private final PathGraph.Side backward;
-    
-/** The goals, and the nodes that lead to one. */
-private final BitSet useful = new BitSet();
+
+    /** The goals, and the nodes that lead to one. */
+    private final BitSet useful = new BitSet();
 
     /** The nodes from which one known edge or more lead to a goal. */
     private final BitSet leading = new BitSet();
@@ -90,7 +90,8 @@ private final BitSet useful = new BitSet();
         int source = backward.target(edge);
         int target = graph.forward.target(edge);
         if (!leading.get(source) && useful.get(target)) {
- leading.set(source); useful.set(source);
+          leading.set(source);
+          useful.set(source);
           markBehind(source);
         }
       }
@@ -105,7 +106,8 @@ private final BitSet useful = new BitSet();
     private boolean addGoals(Batch found) {
       for (int node : graph.nodesOf(found, path.end())) {
         if (!useful.get(node)) {
- useful.set(node); markBehind(node);
+          useful.set(node);
+          markBehind(node);
         }
       }
       return true;
@@ -118,8 +120,9 @@ private final BitSet useful = new BitSet();
         for (int edge = backward.lastEdgeOf(node); edge != 0; edge = backward.previous(edge)) {
           int source = backward.target(edge);
           if (!leading.get(source)) {
-            leading.set(source); useful.set(source);
- stack = depth < stack.length ? stack : Arrays.copyOf(stack, 2 * depth);
+            leading.set(source);
+            useful.set(source);
+            stack = depth < stack.length ? stack : Arrays.copyOf(stack, 2 * depth);
             stack[depth++] = source;
           }
           graph.run.spend(1);
