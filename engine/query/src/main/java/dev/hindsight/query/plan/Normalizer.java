@@ -176,15 +176,15 @@ final class Normalizer {
     Variables left = analysis.of(operand);
     Variables added = analysis.added(algebra);
     if (algebra instanceof Algebra.Extend(_, int slot, Operand.Variable source)
-        && left.certain().has(source)
-        && !left.mentioned().has(slot)) {
+        && isRename(algebra)) {
       // Two names of one value: whichever is known first gives the other.
       flattenChained(draft, operand, outside, context);
       draft.add(new Operation.Assign(slot, source), Variables.bound(Slots.of(source).with(slot)));
       return;
     }
     Slots visible = outside.minus(context.substituted());
-    if (added.mentioned().minus(left.certain()).meets(visible)) {
+    if (added.mentioned().minus(left.certain()).meets(visible)
+        || (algebra instanceof Algebra.Filter && !draws && computesOneOf(visible, operand))) {
       draft.add(
           new Operation.Union(List.of(block(algebra, context.unjoined()))),
           analysis.of(algebra).join(Variables.bound(Slots.of(context.graph()))));
@@ -242,6 +242,27 @@ final class Normalizer {
       }
       default -> throw new IllegalArgumentException("it has no left operand: " + algebra);
     }
+  }
+
+  private boolean isRename(Algebra algebra) {
+    return algebra instanceof Algebra.Extend(var input, int slot, Operand.Variable source)
+        && analysis.of(input).certain().has(source)
+        && !analysis.of(input).mentioned().has(slot);
+  }
+
+  /**
+   * Whether the last BINDs of a group make one of some variables, so that it is joined as a whole.
+   * Its filters then belong inside, since a row whose BIND fails pairs with every other.
+   */
+  private boolean computesOneOf(Slots variables, Algebra group) {
+    for (Algebra rest = group;
+        rest instanceof Algebra.Extend(var input, int slot, _);
+        rest = input) {
+      if (variables.has(slot) && !isRename(rest)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -41,13 +41,30 @@ final class CheckOperator implements Operator {
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
     // Rows of earlier batches count too, or many small ones would never fetch a shared list.
-    long[] rows = run.local(this, () -> new long[1]);
-    rows[0] += input.size();
-    if (!lists.hasAsked(run) && rows[0] <= ROWS_PER_LIST * (countLists(input) + 1L)) {
+    Progress progress = run.local(this, Progress::new);
+    progress.rows = (progress.listsAreLost ? 0 : progress.rows) + input.size();
+    if (!lists.hasAsked(run) && progress.rows <= ROWS_PER_LIST * (countLists(input) + 1L)) {
       return checks.run(run, input, sink);
     }
-    return lists.runUnlessLonger(
-        (QueryRun) run, input, sink, (long) (entriesPerRow * rows[0]), checks);
+    boolean[] checked = {false};
+    Operator otherwise =
+        (own, rows, into) -> {
+          checked[0] = true;
+          return checks.run(own, rows, into);
+        };
+    boolean wanted =
+        lists.runUnlessLonger(
+            (QueryRun) run, input, sink, (long) (entriesPerRow * progress.rows), otherwise);
+    progress.listsAreLost |= !checked[0] && !lists.hasAsked(run);
+    return wanted;
+  }
+
+  /** The rows that one run could serve from fetched lists. */
+  private static final class Progress {
+    long rows;
+
+    /** Whether lists have proved too long to remember, so that each batch pays for its own. */
+    boolean listsAreLost;
   }
 
   private int countLists(Batch input) {

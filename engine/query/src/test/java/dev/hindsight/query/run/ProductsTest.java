@@ -172,6 +172,7 @@ class ProductsTest {
           { ?d :code ?a BIND(LCASE(?a) AS ?k) } { ?x :xref ?b BIND(LCASE(?b) AS ?k) } => 3000
           { SELECT ?d (LCASE(?a) AS ?k) { ?d :code ?a } } { SELECT ?x (LCASE(?b) AS ?k) { ?x :xref ?b } } => 3000
           ?d :code ?k OPTIONAL { ?x :xref ?b BIND(UCASE(?b) AS ?k) } => 3000
+          ?d :mass ?k { ?x :xref ?b BIND(IF(STRLEN(?b) < 3, 5, ?none) AS ?k) FILTER(STRLEN(?b) < 3) } => 10
           { ?d :link ?h ; :code ?a BIND(STR(?a) AS ?k) } { ?h :link ?e . ?e :code ?b BIND(STR(?b) AS ?k) } => 3000
           """)
   void aComputedKeyIsHashed(String pattern, int rows) {

@@ -144,6 +144,7 @@ enum RewriteForm {
       Set.of(Shortcut.COMPUTED_KEY),
       "SELECT * %from { { ?a :p2 ?w BIND(%computed AS ?k) } { SELECT ?b (%computed AS ?k) { ?b :p2 ?w } } }",
       "SELECT (COUNT(*) AS ?n) %from { ?a %edge ?b %optional { ?e :p2 ?w BIND(%computed AS ?v) } ?e %edge ?d }",
+      "SELECT ?a ?c %from { ?a :p2 ?k { ?c :p2 ?w BIND(%computed AS ?k) FILTER(?c != %node) } }",
       "SELECT ?a ?c %from { ?a :p2 ?k OPTIONAL { ?c %edge ?d . ?d :p2 ?w BIND(%computed AS ?k) } }",
       "SELECT DISTINCT ?a ?e %from { ?a %edge ?b ; :p2 ?k { ?b %edge ?e . ?e :p2 ?w BIND(%computed AS ?k) }"
           + " UNION { ?e :p2 ?w BIND(%computed AS ?k) } }",
