@@ -10,8 +10,6 @@ import java.util.Map;
  * so a tree of patterns costs the sum of its lists, and not their product.
  */
 final class BranchCounts {
-  /** Cheaper branches, in look-ups for a row, are joined plainly while keys do not repeat. */
-  private static final double ALWAYS_WORTHWHILE = 4;
 
   /** The fewest rows that are tried at a time where the first match may be enough. */
   private static final int LEAST_LOCAL_ROWS = 32;
@@ -50,7 +48,7 @@ final class BranchCounts {
             .computeIfAbsent(
                 new Id(unread.branch().mask, keys),
                 _ -> new BranchCounts(passage.members.slotsOf(keys)));
-    if (unread.worth() < ALWAYS_WORTHWHILE && own.payoff.skip(rows.size()) > 0) {
+    if (own.payoff.skip(rows.size()) > 0) {
       return passage.join(step, rows);
     }
     boolean isFirst = !own.hasRun;

@@ -6,7 +6,7 @@ package dev.hindsight.operators;
  */
 final class Payoff {
   /** What hashing a row costs, in index look-ups. */
-  private static final double SEARCH_COST = 0.25;
+  private static final double SEARCH_COST = 0.5;
 
   private static final int SKIPPED_PER_SEARCHED = 7;
 

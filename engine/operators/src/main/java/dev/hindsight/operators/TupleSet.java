@@ -17,6 +17,12 @@ public final class TupleSet {
   private int[] buckets = new int[16];
   private int size;
 
+  /** In a set of single values, it takes the place of the buckets for those that it has. */
+  private IdWindow window = IdWindow.NONE;
+
+  /** How many tuples are in the buckets. */
+  private int hashed;
+
   /** Keeps the compiler from dropping the reads that only warm the cache. */
   @SuppressWarnings("UnusedVariable")
   private int touched;
@@ -29,7 +35,7 @@ public final class TupleSet {
   /** Makes room for more tuples in one step. */
   public TupleSet expect(int more) {
     int length = 4 * Integer.highestOneBit(Math.min(MAX_EXPECTED, size + more));
-    if (length > buckets.length) {
+    if (length > buckets.length && hashed == size) {
       grow(length);
     }
     return this;
@@ -37,23 +43,52 @@ public final class TupleSet {
 
   /** The number of the tuple in a row of some columns, which is added if it is new. */
   public int add(int[][] source, int row) {
+    if (columns.length == 1 && window.has(source[0][row])) {
+      return addToWindow(source[0][row]);
+    }
     int bucket = bucketOf(source, row);
     if (buckets[bucket] != 0) {
       return buckets[bucket] - 1;
     }
+    makeRoom();
     for (int i = 0; i < columns.length; i++) {
       columns[i][size] = source[i][row];
     }
     buckets[bucket] = ++size;
-    if (2 * size == buckets.length) {
-      int length = buckets.length * (size < 4096 ? 4 : 2);
+    if (2 * ++hashed == buckets.length) {
+      int length =
+          Math.max(buckets.length, Integer.highestOneBit(2 * size)) * (size < 4096 ? 4 : 2);
       buckets = Fiber.offload(size, () -> grow(length));
     }
     return size - 1;
   }
 
-  /** Likewise for some neighbouring rows, each into its place among the numbers. */
+  private int addToWindow(int id) {
+    int[] cells = window.cells();
+    int cell = id - window.least();
+    if (cells[cell] == 0) {
+      makeRoom();
+      columns[0][size] = id;
+      cells[cell] = ++size;
+    }
+    return cells[cell] - 1;
+  }
+
+  private void makeRoom() {
+    if (columns.length == 1 && size == columns[0].length) {
+      columns[0] = Arrays.copyOf(columns[0], 2 * size);
+    }
+  }
+
+  /** Adds some neighbouring rows, and writes each one's number into its place among the numbers. */
   public void addAll(int[][] source, int from, int to, int[] numbers) {
+    if (window.cells().length > 0) {
+      int[] values = source[0];
+      for (int row = from; row < to; row++) {
+        numbers[row] = window.has(values[row]) ? addToWindow(values[row]) : add(source, row);
+      }
+      return;
+    }
     if (buckets.length > MOST_CACHED) {
       warm(source, from, to, numbers);
     }
@@ -119,7 +154,9 @@ public final class TupleSet {
 
   /** The tuple's number, or -1. */
   public int find(int[][] source, int row) {
-    return buckets[bucketOf(source, row)] - 1;
+    return columns.length == 1 && window.has(source[0][row])
+        ? window.cells()[source[0][row] - window.least()] - 1
+        : buckets[bucketOf(source, row)] - 1;
   }
 
   public int size() {
@@ -177,7 +214,37 @@ public final class TupleSet {
     return (int) (hash >>> (Integer.numberOfLeadingZeros(buckets.length) + Integer.SIZE + 1));
   }
 
+  /** Moves most of a set's single values into a window, and says whether there is one for them. */
+  private boolean openWindow() {
+    int[] ids = columns[0];
+    IdWindow wider = IdWindow.around(ids, size);
+    int outside = 0;
+    for (int tuple = 0; tuple < size; tuple++) {
+      outside += wider.has(ids[tuple]) ? 0 : 1;
+    }
+    if (outside > size / 8 || size == 0) {
+      window = IdWindow.NONE;
+      hashed = size;
+      return false;
+    }
+    window = wider;
+    hashed = outside;
+    // There is room for enough others that the next move is paid for.
+    buckets = new int[Integer.highestOneBit(size)];
+    for (int tuple = 0; tuple < size; tuple++) {
+      if (wider.has(ids[tuple])) {
+        wider.cells()[ids[tuple] - wider.least()] = tuple + 1;
+      } else {
+        buckets[bucketOf(ids[tuple], ids, buckets.length - 1)] = tuple + 1;
+      }
+    }
+    return true;
+  }
+
   private int[] grow(int length) {
+    if (columns.length == 1 && openWindow()) {
+      return buckets;
+    }
     buckets = new int[length];
     for (int i = 0; i < columns.length; i++) {
       columns[i] = Arrays.copyOf(columns[i], buckets.length / 2);
