@@ -25,6 +25,11 @@ public final class TermTable implements Terms {
   /** A larger array grows by half, and not to twice its size. */
   private static final int MAX_DOUBLED_BYTES = 8 << 20;
 
+  /** Past so many terms, the table leaves the processor's cache. */
+  private static final int MOST_CACHED_TERMS = 4096;
+
+  private static final int USUAL_TERM_BYTES = 48;
+
   public static final ThreadLocalBuffers<TermTable> SPARES =
       new ThreadLocalBuffers<>(TermTable::new, TermTable::recycle);
 
@@ -33,6 +38,10 @@ public final class TermTable implements Terms {
   private long[] hashes = new long[32];
   private int[] buckets = new int[64];
   private int size;
+
+  /** Keeps the compiler from dropping the reads that only warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   /** The text of the terms up to this id is not in the array. */
   private int moved;
@@ -45,7 +54,11 @@ public final class TermTable implements Terms {
 
   @Override
   public int intern(byte[] array, int offset, int length) {
-    long hash = Term.hash(array, offset, length);
+    return intern(Term.hash(array, offset, length), array, offset, length);
+  }
+
+  /** Interns a term whose {@link Term#hash} is known. */
+  public int intern(long hash, byte[] array, int offset, int length) {
     int bucket = bucketOf(hash, array, offset, length);
     if (buckets[bucket] != UNBOUND) {
       return buckets[bucket];
@@ -63,6 +76,31 @@ public final class TermTable implements Terms {
       grow();
     }
     return id;
+  }
+
+  /**
+   * Brings into the processor's cache what interning terms with these hashes will need. One look-up
+   * is a chain of cache misses; taken a link at a time over many terms, the misses overlap.
+   *
+   * @param ids has room for as many, and is overwritten
+   */
+  public void warm(long[] wanted, int count, int[] ids) {
+    if (size < MOST_CACHED_TERMS) {
+      return;
+    }
+    int mask = buckets.length - 1;
+    for (int i = 0; i < count; i++) {
+      ids[i] = buckets[(int) wanted[i] & mask];
+    }
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += (int) hashes[ids[i]];
+      ids[i] = ids[i] > moved ? ends[ids[i] - 1] : 0;
+    }
+    for (int i = 0; i < count; i++) {
+      sum += arena[ids[i]] + arena[Math.min(arena.length - 1, ids[i] + USUAL_TERM_BYTES)];
+    }
+    touched = sum;
   }
 
   /**

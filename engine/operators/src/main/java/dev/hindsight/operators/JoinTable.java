@@ -53,7 +53,6 @@ public final class JoinTable {
       hasUnbound[i] |= anyUnbound(source[i], count);
     }
     size += count;
-    index = null;
     partialIndex = null;
   }
 
@@ -132,9 +131,11 @@ public final class JoinTable {
   }
 
   private RowIndex indexOn(Run run, int[] hashed, boolean scattered) {
-    if (index == null || !Arrays.equals(indexed, hashed)) {
-      int[][] keys = new int[hashed.length][];
-      Arrays.setAll(keys, i -> columns[hashed[i]]);
+    int[][] keys = new int[hashed.length][];
+    Arrays.setAll(keys, i -> columns[hashed[i]]);
+    if (index == null
+        || !Arrays.equals(indexed, hashed)
+        || !index.extend(run, keys, size, scattered)) {
       index = new RowIndex(run, keys, size, scattered);
       indexed = hashed;
     }

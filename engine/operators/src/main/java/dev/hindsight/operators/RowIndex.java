@@ -9,24 +9,51 @@ final class RowIndex {
   /** Null if the key is one small number, which is then its own place in {@code first}. */
   private final @Nullable TupleSet keys;
 
-  private final int[] first;
-  private final int[] next;
+  private int[] first = {};
+  private int[] next = {};
+  private int size;
 
   /** If {@code scattered}, any first few rows of a key are spread over all that it has. */
   RowIndex(Run run, int[][] columns, int rows, boolean scattered) {
-    int bound = columns.length == 1 ? smallBound(columns[0], rows) : 0;
-    keys = bound > 0 ? null : new TupleSet(columns.length).expect(rows);
-    first = new int[bound > 0 ? bound : rows];
-    next = new int[rows];
-    Arrays.fill(first, -1);
-    int stride = scattered ? goldenStride(rows) : 1;
-    for (int left = rows, row = 0; left > 0; left--) {
-      row = row < stride ? row - stride + rows : row - stride;
+    boolean isSmall = columns.length == 1 && smallBound(columns[0], 0, rows) > 0;
+    keys = isSmall ? null : new TupleSet(columns.length).expect(rows);
+    extend(run, columns, rows, scattered);
+  }
+
+  /**
+   * Takes in the rows that the table has gained, if they all have new keys. If it says false, the
+   * index is spoilt.
+   */
+  boolean extend(Run run, int[][] columns, int rows, boolean scattered) {
+    int from = size;
+    int more = rows - from;
+    if (more == 0) {
+      return true;
+    }
+    int bound = keys == null ? smallBound(columns[0], from, rows) : keys.size() + more;
+    if (bound == 0) {
+      return false;
+    }
+    if (bound > first.length) {
+      int old = first.length;
+      first = Arrays.copyOf(first, Math.max(bound, 2 * old));
+      Arrays.fill(first, old, first.length, -1);
+    }
+    next = rows > next.length ? Arrays.copyOf(next, Math.max(rows, 2 * next.length)) : next;
+    size = rows;
+    int stride = scattered ? goldenStride(more) : 1;
+    for (int left = more, at = 0; left > 0; left--) {
+      at = at < stride ? at - stride + more : at - stride;
+      int row = from + at;
       int key = keys == null ? columns[0][row] : keys.add(columns, row);
+      if (first[key] >= 0 && first[key] < from) {
+        return false;
+      }
       next[row] = first[key];
       first[key] = row;
       run.spend(1);
     }
+    return true;
   }
 
   /** The first row that has the key in a row of some other columns. */
@@ -62,11 +89,13 @@ final class RowIndex {
     return second == 0 ? first : greatestCommonDivisor(second, first % second);
   }
 
-  /** One more than the highest value, or 0 if the values are negative or far apart. */
-  private static int smallBound(int[] values, int rows) {
+  /**
+   * One more than the highest value from a row on, or 0 if the values are negative or far apart.
+   */
+  private static int smallBound(int[] values, int from, int rows) {
     int least = 0;
     int most = 0;
-    for (int row = 0; row < rows; row++) {
+    for (int row = from; row < rows; row++) {
       least = Math.min(least, values[row]);
       most = Math.max(most, values[row]);
     }

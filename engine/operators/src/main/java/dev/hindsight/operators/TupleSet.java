@@ -147,6 +147,22 @@ public final class TupleSet {
     return size - before;
   }
 
+  /** Adds a batch with a column for each place, and gives those of its rows that were new. */
+  public Batch addNew(Batch rows) {
+    int[] numbers = new int[rows.size()];
+    int next = size;
+    for (int from = 0; from < numbers.length; from += AT_A_TIME) {
+      addAll(rows.columns(), from, Math.min(numbers.length, from + AT_A_TIME), numbers);
+    }
+    int count = 0;
+    for (int row = 0; row < numbers.length; row++) {
+      if (numbers[row] == next + count) {
+        numbers[count++] = row;
+      }
+    }
+    return rows.keep(numbers, count);
+  }
+
   public boolean addIfNew(int[][] source, int row) {
     int before = size;
     return add(source, row) == before;
