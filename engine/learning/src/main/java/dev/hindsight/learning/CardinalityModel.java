@@ -5,6 +5,7 @@ import dev.hindsight.learning.history.Moments;
 import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Colocation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Step;
 import dev.hindsight.query.run.PreparedPlan;
@@ -42,8 +43,10 @@ final class CardinalityModel {
   private final Map<Long, FanOut> seen;
   private final Map<Long, Moments> alike = new HashMap<>();
   private final SharedFanOuts shared;
+  private final Colocation colocation;
 
-  CardinalityModel(Map<Long, FanOut> seen, SharedFanOuts shared) {
+  CardinalityModel(Map<Long, FanOut> seen, SharedFanOuts shared, Colocation colocation) {
+    this.colocation = colocation;
     this.seen = seen;
     this.shared = shared;
     for (FanOut step : seen.values()) {
@@ -97,7 +100,7 @@ final class CardinalityModel {
   CardinalityModel given(List<FanOut> steps) {
     Map<Long, FanOut> known = new HashMap<>(seen);
     steps.forEach(step -> known.put(step.key(), step));
-    return new CardinalityModel(known, shared);
+    return new CardinalityModel(known, shared, colocation);
   }
 
   Estimates likeliest() {
@@ -118,6 +121,11 @@ final class CardinalityModel {
   /** Each step's fan-out is so many standard deviations above the likeliest. */
   private Estimates deviating(ToDoubleFunction<Step> deviations) {
     return new Estimates() {
+      @Override
+      public Colocation colocation() {
+        return colocation;
+      }
+
       @Override
       public double fanOut(Step step, double fromCatalog) {
         return fromCatalog * about(step).ratio(deviations.applyAsDouble(step));

@@ -106,7 +106,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
       List<String> gateways) {
     this.engine = engine;
     log = new LogClient(planners, network, thread, this::hearFromLog);
-    selector = new Selector(decisions, log::fanOuts, planning, widePlanning);
+    selector = new Selector(decisions, log::fanOuts, engine::colocation, planning, widePlanning);
     laboratory = new TrialRunner(engine, selector, loops, snapshots, thread, log);
     ticksPerExchange =
         Math.clamp(

@@ -8,6 +8,7 @@ import dev.hindsight.learning.history.Decision;
 import dev.hindsight.learning.history.SharedFanOuts;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Colocation;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.ShapeClass;
@@ -44,19 +45,22 @@ final class Selector {
 
   private final Decisions decisions;
   private final Supplier<SharedFanOuts> shared;
+  private final Supplier<Colocation> colocation;
   private final Executor offLoop;
   private final Executor forWideShapes;
 
   Selector(Decisions decisions, Supplier<SharedFanOuts> shared, Executor offLoop) {
-    this(decisions, shared, offLoop, offLoop);
+    this(decisions, shared, () -> Colocation.NONE, offLoop, offLoop);
   }
 
   /** Wide shapes can take seconds to plan, so no other waits in line behind them. */
   Selector(
       Decisions decisions,
       Supplier<SharedFanOuts> shared,
+      Supplier<Colocation> colocation,
       Executor offLoop,
       Executor forWideShapes) {
+    this.colocation = colocation;
     this.forWideShapes = forWideShapes;
     this.decisions = decisions;
     this.shared = shared;
@@ -135,7 +139,7 @@ final class Selector {
   }
 
   CardinalityModel beliefs(KnownClass knownClass) {
-    return new CardinalityModel(knownClass.fanOuts, shared.get());
+    return new CardinalityModel(knownClass.fanOuts, shared.get(), colocation.get());
   }
 
   /** What the decisions that hold now make of a selection. */

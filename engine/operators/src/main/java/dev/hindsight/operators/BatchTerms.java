@@ -43,6 +43,9 @@ public final class BatchTerms {
   }
 
   private static boolean streams(Plan step) {
-    return step instanceof Plan.Match || step instanceof Plan.Filter || step instanceof Plan.Bind;
+    return step instanceof Plan.Match
+        || step instanceof Plan.Filter
+        || step instanceof Plan.Bind
+        || step instanceof Plan.Membership;
   }
 }

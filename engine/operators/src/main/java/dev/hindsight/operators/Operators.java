@@ -25,6 +25,7 @@ public final class Operators {
       case Plan.Conjunction conjunction -> new ConjunctionOperator(conjunction);
       case Plan.Pipeline pipeline -> new PipelineOperator(pipeline);
       case Plan.Filter(var condition) -> new FilterOperator(new Evaluation(condition));
+      case Plan.Membership membership -> new MembershipOperator(membership);
       case Plan.Bind(var slot, var value) -> new BindOperator(slot, new Evaluation(value));
       case Plan.LeftJoin(var right, var origin) -> new LeftJoinOperator(compile(right), origin);
       case Plan.Exists(var pattern, var origin, var mark) ->

@@ -99,6 +99,12 @@ public sealed interface Plan {
 
   record Filter(Expression condition) implements Plan {}
 
+  /**
+   * Tests a term against the {@link KeyFilter} in a parameter, and keeps the rows that pass it if
+   * its {@code members} are wanted, or else the others. It needs cluster level 3.
+   */
+  record Membership(Operand term, int parameter, boolean members) implements Plan {}
+
   /** Binds a slot. A row that has another value there is dropped; an error binds nothing. */
   record Bind(int slot, Expression value) implements Plan {}
 

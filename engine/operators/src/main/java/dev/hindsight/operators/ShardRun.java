@@ -28,6 +28,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   public static final int MIN_WARMED = 3;
 
+  private static final int GROUPS_PER_YIELD = 16;
   private static final int NEIGHBOURS = 2;
   private static final int MIN_TERMS_TO_REMEMBER = 16;
   private static final int REMEMBERED_TERMS = 128;
@@ -123,16 +124,51 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   @Override
   public final int intern(byte[] array, int offset, int length) {
     int id = view.find(array, offset, length);
-    if (id != ShardView.ANY) {
-      return id;
+    return id != ShardView.ANY
+        ? id
+        : internStranger(Term.hash(array, offset, length), array, offset, length);
+  }
+
+  /**
+   * Interns the first so many terms of one array, with their cache misses overlapping.
+   *
+   * @param offsets where each begins. They are replaced by the ids.
+   */
+  public final void internAll(byte[] array, int[] offsets, int[] lengths, int count) {
+    long[] hashes = new long[Math.min(WARMED, count)];
+    int[] scratchIds = new int[hashes.length];
+    for (int from = 0; from < count; from += WARMED) {
+      int size = Math.min(WARMED, count - from);
+      for (int i = 0; i < size; i++) {
+        hashes[i] = Term.hash(array, offsets[from + i], lengths[from + i]);
+      }
+      if (size >= MIN_WARMED) {
+        view.warmFinds(hashes, size);
+      }
+      if (strangers != null) {
+        strangers.warm(hashes, size, scratchIds);
+      }
+      for (int at = from; at < from + size; at++) {
+        int id = view.find(array, offsets[at], lengths[at]);
+        offsets[at] =
+            id != ShardView.ANY
+                ? id
+                : internStranger(hashes[at - from], array, offsets[at], lengths[at]);
+      }
+      if (from / WARMED % GROUPS_PER_YIELD == GROUPS_PER_YIELD - 1) {
+        Fiber.maybeYield();
+      }
     }
+  }
+
+  private int internStranger(long hash, byte[] array, int offset, int length) {
     if (strangers == null) {
       strangers = TermTable.SPARES.borrow();
     }
     if (!strangers.hasRoom(1, length) && strangers.find(array, offset, length) == UNBOUND) {
       checkRoomToGrow(strangers, 1, length);
     }
-    return -strangers.intern(array, offset, length);
+    return -strangers.intern(hash, array, offset, length);
   }
 
   private void checkRoomToGrow(TermTable table, int terms, int bytes) {

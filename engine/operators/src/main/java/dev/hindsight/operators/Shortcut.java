@@ -20,6 +20,14 @@ public enum Shortcut {
   /** The two sides of a cross product were each read once. */
   SIDE_JOIN,
 
+  /** A star went whole to each of several stores, for the subjects that one alone has. */
+  WHOLE_STAR,
+
+  /** Such a star was joined at the gateway for the subjects that stores share. */
+  SHARED_SUBJECTS,
+
+  /** Another plan gave the answer when rows had begun to multiply in the gateway. */
+  PRODUCT_AVOIDED,
   /** Rows that differed only in the start of a path were walked for as one. */
   MERGED_STARTS,
 

@@ -349,6 +349,11 @@ public final class TestFederation implements Network, AutoCloseable {
                 1L << 31,
                 random.nextBoolean() ? 0 : Long.MAX_VALUE,
                 batchRows == 2 ? 0 : batchRows == 3 ? 1000 : 1L << 29));
+    // Under most sizes, stars travel whole wherever the data allows.
+    if (batchRows % 2 == 1 || batchRows == 8192) {
+      engine.keyFilters().jumped(query.catalog());
+      engine.proveStars(query, blocks, loops.next());
+    }
     Rows rows = new Rows();
     while (true) {
       Choices choices =

@@ -4,9 +4,12 @@ import com.dynatrace.hash4j.hashing.Hasher128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.operators.Plan;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * often as they were taken. Once every row taken has been met again, the rows taken and those still
  * to come are together exactly that replica's answer, even if the fragment was free to choose.
  *
+ * <p>Replicas seldom fail, so the first few pages are just kept, and fingerprinted if need be.
+ *
  * <p>A plain LIMIT need not meet them again: any rows of its input will do, up to its number.
  */
 public final class Delivered implements AutoCloseable {
@@ -28,9 +33,17 @@ public final class Delivered implements AutoCloseable {
   /** A fingerprint, then one more than the times that it is owed; all 0 if free. */
   private static final int SLOT_LONGS = 3;
 
+  private static final int MOST_KEPT_BYTES = 4 << 20;
+
   private final Hasher128 hasher = Hashing.xxh3_128(ThreadLocalRandom.current().nextLong());
   private final Fragment fragment;
   private final Path scratch;
+  private final MemoryAccount.Holding memory;
+
+  /** The pages that have no fingerprints yet, or null once all pages get them. */
+  private @Nullable List<Page> keptPages = new ArrayList<>();
+
+  private long keptBytes;
 
   /** Every fingerprint taken, or null once there was no room for one. */
   private @Nullable SpillingLongs taken;
@@ -46,7 +59,8 @@ public final class Delivered implements AutoCloseable {
   /** The rows that a plain LIMIT still allows, or {@link #NO_LIMIT}. */
   private long allowed;
 
-  public Delivered(Fragment fragment, Path scratch) {
+  public Delivered(Fragment fragment, Path scratch, MemoryAccount account) {
+    memory = account.open();
     this.fragment = fragment;
     this.scratch = scratch;
     taken = new SpillingLongs(scratch);
@@ -64,6 +78,7 @@ public final class Delivered implements AutoCloseable {
     return switch (plan) {
       case Plan.Match _,
           Plan.Filter _,
+          Plan.Membership _,
           Plan.Bind _,
           Plan.Values _,
           Plan.Closure _,
@@ -84,6 +99,28 @@ public final class Delivered implements AutoCloseable {
 
   /** Drops from an unread page the rows that an earlier replica gave, and notes the others. */
   public void admit(Page page) {
+    keptBytes += page.bytes();
+    if (keptPages != null
+        && keptBytes <= MOST_KEPT_BYTES
+        && !memory.account().isShort()
+        && memory.tryResize(keptBytes)) {
+      keptPages.add(page.unread());
+    } else {
+      noteKept();
+      note(page);
+    }
+  }
+
+  private void noteKept() {
+    List<Page> pages = keptPages;
+    keptPages = null;
+    if (pages != null) {
+      pages.forEach(this::note);
+      memory.close();
+    }
+  }
+
+  private void note(Page page) {
     if (taken == null && table == null) {
       return;
     }
@@ -112,6 +149,7 @@ public final class Delivered implements AutoCloseable {
 
   /** Prepares for another replica's first page, and says whether there was room to. */
   public boolean startAfresh() {
+    noteKept();
     if (table != null) {
       table.close();
     }
@@ -142,6 +180,7 @@ public final class Delivered implements AutoCloseable {
 
   @Override
   public void close() {
+    memory.close();
     Stream.of(taken, table).filter(Objects::nonNull).forEach(SpillingLongs::close);
   }
 

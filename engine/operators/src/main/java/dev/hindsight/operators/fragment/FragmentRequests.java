@@ -3,7 +3,8 @@ package dev.hindsight.operators.fragment;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.operators.Run;
+import dev.hindsight.core.Term;
+import java.util.function.IntFunction;
 
 /**
  * What a gateway asks of {@link FragmentService}. Each is answered by a {@link Page}.
@@ -80,12 +81,12 @@ public final class FragmentRequests {
       Fragment fragment,
       byte[] fragmentBytes,
       Dataset dataset,
-      Run run) {
+      IntFunction<Term> parameters) {
     header.write(out);
     out.raw(fragmentBytes, 0, fragmentBytes.length);
     dataset.encode(out);
     for (int index : fragment.parameters()) {
-      out.term(run.parameter(index));
+      out.term(parameters.apply(index));
     }
   }
 

@@ -7,7 +7,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Footprint;
-import dev.hindsight.operators.Run;
+import dev.hindsight.operators.ShardRun;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,7 +33,7 @@ public final class Page {
   private static final int ROWS_PER_BREATH = 1024;
 
   private final Decoder in;
-  private final int bytes;
+  private final byte[] reply;
   private final long cursor;
   private final int rows;
   private final long probes;
@@ -45,7 +45,7 @@ public final class Page {
 
   public Page(byte[] reply) {
     in = new Decoder(reply);
-    bytes = reply.length;
+    this.reply = reply;
     cursor = in.fixed();
     rows = in.count();
     probes = in.number();
@@ -56,7 +56,7 @@ public final class Page {
   }
 
   public int bytes() {
-    return bytes;
+    return reply.length;
   }
 
   public boolean isLast() {
@@ -100,7 +100,12 @@ public final class Page {
    * @param keys what to write in the first column, for each key of the request
    */
   public void read(
-      Run run, int[] keys, int keyCount, int[][] columns, int from, @Nullable Footprint footprint) {
+      ShardRun run,
+      int[] keys,
+      int keyCount,
+      int[][] columns,
+      int from,
+      @Nullable Footprint footprint) {
     for (int item; (item = in.below(run.rowsIn().length + 1)) != 0; ) {
       run.count(item - 1, in.number(), in.number());
     }
@@ -108,17 +113,22 @@ public final class Page {
       (footprint == null ? new Footprint() : footprint).read(in);
     }
     if (dropped == null) {
-      readRows(run.terms(), keys, keyCount, columns, from);
+      readRows(run, keys, keyCount, columns, from);
       return;
     }
     int[][] all = new int[columns.length][rows];
-    readRows(run.terms(), keys, keyCount, all, 0);
+    readRows(run, keys, keyCount, all, 0);
     int to = from;
     for (int row = dropped.nextClearBit(0); row < rows; row = dropped.nextClearBit(row + 1), to++) {
       for (int i = 0; i < columns.length; i++) {
         columns[i][to] = all[i][row];
       }
     }
+  }
+
+  /** The page as it arrived, however much of this one has been read. */
+  Page unread() {
+    return new Page(reply);
   }
 
   /** Has {@link #rows} and {@link #read} leave some rows out. */
@@ -170,29 +180,40 @@ public final class Page {
     }
   }
 
-  private void readRows(Terms terms, int[] keys, int keyCount, int[][] columns, int from) {
+  /** Numbers the page's terms from 1 at first, so that they can be interned together. */
+  private void readRows(ShardRun run, int[] keys, int keyCount, int[][] columns, int from) {
     Slice slice = new Slice();
-    int[] seen = new int[Math.min(64, rows * (columns.length - 1))];
-    int seenCount = 0;
+    int[] terms = new int[Math.min(64, rows * (columns.length - 1))];
+    int[] lengths = new int[terms.length];
+    int termCount = 0;
     for (int row = from; row < from + rows; row++) {
       breatheAt(row - from);
       columns[0][row] = keys[in.below(keyCount)];
       for (int i = 1; i < columns.length; i++) {
-        int cell = in.below(FIRST_REFERENCE + seenCount);
+        int cell = in.below(FIRST_REFERENCE + termCount);
         if (cell == NEW_TERM) {
           in.termSlice(slice);
-          if (seenCount == seen.length) {
-            seen = Arrays.copyOf(seen, 4 * seenCount);
+          if (termCount == terms.length) {
+            terms = Arrays.copyOf(terms, 4 * termCount);
+            lengths = Arrays.copyOf(lengths, terms.length);
           }
-          seen[seenCount] = terms.intern(slice.array(), slice.offset(), slice.length());
-          columns[i][row] = seen[seenCount++];
+          terms[termCount] = slice.offset();
+          lengths[termCount] = slice.length();
+          columns[i][row] = ++termCount;
         } else {
-          columns[i][row] = cell == UNBOUND ? Terms.UNBOUND : seen[cell - FIRST_REFERENCE];
+          columns[i][row] = cell == UNBOUND ? 0 : cell - FIRST_REFERENCE + 1;
         }
       }
     }
     if (in.hasMore()) {
       throw Decoder.malformed("bytes follow a page's rows");
+    }
+    run.internAll(reply, terms, lengths, termCount);
+    for (int i = 1; i < columns.length; i++) {
+      int[] column = columns[i];
+      for (int row = from; row < from + rows; row++) {
+        column[row] = column[row] == 0 ? Terms.UNBOUND : terms[column[row] - 1];
+      }
     }
   }
 }

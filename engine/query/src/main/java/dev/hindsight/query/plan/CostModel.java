@@ -111,6 +111,9 @@ final class CostModel {
     }
     micros += next.rows() * Work.ROW_MICROS;
     Site open = whole ? site : null;
+    if (open != null && !joins) {
+      open = open.forMatches(next.rows(), estimate.certain(), sources);
+    }
     return new PartialPlan(
         plan.block(),
         plan.placed().with(position),

@@ -48,7 +48,17 @@ public interface Estimates {
       public boolean filtersKeys() {
         return beliefs.filtersKeys();
       }
+
+      @Override
+      public Colocation colocation() {
+        return beliefs.colocation();
+      }
     };
+  }
+
+  /** The stars that can travel whole to several stores. */
+  default Colocation colocation() {
+    return Colocation.NONE;
   }
 
   /** Whether keys go only to stores that hold them, as key filters see to under learning. */

@@ -1,6 +1,7 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.fragment.Fragment;
@@ -27,15 +28,46 @@ public interface Leaves {
       int firstItem,
       long pageRows,
       boolean forgets,
-      @Nullable Lookup lookup) {
+      @Nullable Lookup lookup,
+      Subjects subjects) {
     /** For a fragment that stands for no item, and gives all its rows. */
     public Dispatch(
         Fragment fragment, long stores, @Nullable Pattern route, int keySlot, boolean forgets) {
-      this(fragment, stores, route, keySlot, Plan.Stage.UNCOUNTED, Long.MAX_VALUE, forgets, null);
+      this(
+          fragment,
+          stores,
+          route,
+          keySlot,
+          Plan.Stage.UNCOUNTED,
+          Long.MAX_VALUE,
+          forgets,
+          null,
+          Subjects.ANY);
+    }
+
+    /** Another fragment with the same stores and parameters, which stands for no item. */
+    public Dispatch with(Fragment other) {
+      return new Dispatch(
+          other,
+          stores,
+          route,
+          keySlot,
+          Plan.Stage.UNCOUNTED,
+          Long.MAX_VALUE,
+          false,
+          null,
+          subjects);
     }
   }
 
   Operator remote(Dispatch dispatch);
+
+  /**
+   * Runs a star for the subjects that some stores may share, or for all the others.
+   *
+   * @param key the subject if the input binds it. Otherwise the body's stores pick their subjects.
+   */
+  Operator starBranch(long stores, @Nullable Operand key, boolean shared, Operator body);
 
   /** One pattern, by whichever reads less: fetching lists, or having each row checked. */
   Operator listsOrChecks(Dispatch lists, Dispatch checks);

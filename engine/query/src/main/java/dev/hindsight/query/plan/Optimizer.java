@@ -85,11 +85,12 @@ public final class Optimizer {
     this.unmerged = unmerged;
     Sources sources =
         new Sources(
-            outline,
-            catalog,
-            stores,
-            true,
-            ShapeClass.isOnCopy(shapeClass) ? Coverage.ALL : Coverage.NONE);
+                outline,
+                catalog,
+                stores,
+                true,
+                ShapeClass.isOnCopy(shapeClass) ? Coverage.ALL : Coverage.NONE)
+            .with(estimates.colocation());
     model =
         new CostModel(
             sources,

@@ -59,18 +59,26 @@ record Part(
     for (Choices.Move move : moves) {
       Item item = block.items().get(move.position());
       boolean whole = Optimizer.sendsAll(item, move.method());
+      // A plan that was chosen before a star was proven would fetch lists that the store can check.
+      boolean joinsStar =
+          open != null
+              && open.subjects() == Subjects.COLOCATED
+              && item.operation() instanceof Pattern;
       Site longer =
-          open == null || !whole
+          open == null || !(whole || joinsStar)
               ? null
               : open.extend(item, bound.certain(), bound.possible(), sources);
       if (longer != null) {
-        parts.getLast().moves.add(move);
+        parts.getLast().moves.add(whole ? move : move.withAllKeys());
         open = longer;
       } else {
         boolean travels =
             mode != null
                 && (mode == PlanBuilder.Mode.FRAGMENTS || item.operation() instanceof Pattern);
         Site site = travels ? Site.start(item, bound.certain(), bound.unit(), sources) : null;
+        if (site != null) {
+          site = site.forMatches(move.rows() * move.fanOut(), bound.certain(), sources);
+        }
         parts.add(new Part(new ArrayList<>(List.of(move)), site, bound));
         open = mode == PlanBuilder.Mode.FRAGMENTS && whole ? site : null;
       }

@@ -66,6 +66,7 @@ public final class PlanBuilder {
   private final int keySlot;
   private final SubqueryPlans subqueries;
   private final Merges merges;
+  private final StarPlans stars;
   private final WalkPlans walks = new WalkPlans(this);
   private final Set<Shortcut> shortcuts = EnumSet.noneOf(Shortcut.class);
   private int slots;
@@ -78,6 +79,9 @@ public final class PlanBuilder {
    * it.
    */
   private boolean unplanned;
+
+  /** Whether what is being built repeats steps that are counted elsewhere. */
+  private boolean repeating;
 
   /** How many EXISTS patterns enclose what is being built. */
   private int enclosingExists;
@@ -109,6 +113,7 @@ public final class PlanBuilder {
     slots = keySlot + 1;
     subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot, new Cutoffs(this));
     merges = new Merges(this, sources, choices.blindRows());
+    stars = new StarPlans(this, sources, leaves, choices.blindRows());
   }
 
   public static Built build(
@@ -175,6 +180,15 @@ public final class PlanBuilder {
     unplanned = true;
     T built = building.get();
     unplanned = outer;
+    return built;
+  }
+
+  /** Builds steps that are counted for nobody, since another part of the plan stands for them. */
+  <T> T repeating(Supplier<T> building) {
+    boolean outer = repeating;
+    repeating = true;
+    T built = unplanned(building);
+    repeating = outer;
     return built;
   }
 
@@ -297,7 +311,7 @@ public final class PlanBuilder {
   }
 
   private boolean isUncounted() {
-    return unplanned && counting == Counting.FOR_HISTORY;
+    return repeating || (unplanned && counting == Counting.FOR_HISTORY);
   }
 
   private int counter(Item item) {
@@ -319,6 +333,9 @@ public final class PlanBuilder {
       slots += OverlayPlan.SLOTS;
       return OverlayPlan.of(pattern, own, keySlot, sources.layout().allStores(), leaves);
     }
+    if (stars.applies(block, part, site, demand, reduction)) {
+      return stars.plan(block, part, site, demand, reduction);
+    }
     asksStores = true;
     Leaves.Dispatch dispatch = dispatch(block, part, first.method(), site, demand, reduction);
     if (item.operation() instanceof Pattern
@@ -336,7 +353,7 @@ public final class PlanBuilder {
 
   /** A triple held by two stores counts once, which can only be seen from all of its terms. */
   private static boolean overlaps(Site site, RowDemand demand) {
-    return Long.bitCount(site.stores()) > 1 && !demand.distinct();
+    return Long.bitCount(site.stores()) > 1 && !demand.distinct() && !site.subjects().areDisjoint();
   }
 
   private Leaves.Dispatch dispatch(
@@ -362,12 +379,19 @@ public final class PlanBuilder {
     shipped = new BitSet();
     counted.clear();
     expectedBytes = 0;
-    RowDemand wanted = RowDemand.all(outputs, demand.distinct());
+    Slots tested = site.subjects().needFilter() ? Slots.of(site.subject()) : Slots.NONE;
+    RowDemand wanted = RowDemand.all(outputs.plus(tested), demand.distinct());
     // The gateway counts a lone step's rows, unless they are reduced before they reach it.
     Plan plan =
         inner.size() == 1 && (reduction == null || counting == Counting.FOR_HISTORY)
             ? item(item, method, inner.getFirst().before(), wanted)
             : stages(block, valueJoins(block).gather(inner), wanted);
+    if (reduction != null) {
+      SubqueryModifiers.expressions(reduction.modifier()).forEach(this::noted);
+    }
+    if (site.subjects().needFilter()) {
+      plan = StarPlans.picking(plan, site, newParameter(), tested.minus(outputs));
+    }
     boolean distinct = demand.distinct() && !outputs.containsAll(bindable.minus(settled));
     if (enclosingExists > 0
         && distinct
@@ -378,7 +402,6 @@ public final class PlanBuilder {
       plan = exists(plan, slots++, true);
     }
     if (reduction != null) {
-      SubqueryModifiers.expressions(reduction.modifier()).forEach(this::noted);
       plan = reduction.inShard(plan);
       expect(reduction.modifier(), block, reduction.needed());
       outputs = reduction.sent(outputs);
@@ -406,7 +429,15 @@ public final class PlanBuilder {
         inner.size() == 1 || isUncounted() ? Plan.Stage.UNCOUNTED : item.id(),
         demand.rows(),
         demand.forgets(),
-        route == null || unplanned ? null : Lookup.of(item, route, keys));
+        route == null || unplanned ? null : Lookup.of(item, route, keys),
+        site.subjects());
+  }
+
+  /** A parameter of the fragment being built, after all that it has so far. */
+  private int newParameter() {
+    int index = requireNonNull(shipped).length();
+    noted(new Operand.Parameter(index));
+    return index;
   }
 
   private Plan item(Item item, Choices.Method method, Bound bound, RowDemand demand) {

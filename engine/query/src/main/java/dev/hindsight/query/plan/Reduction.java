@@ -22,7 +22,7 @@ record Reduction(Algebra modifier, long needed, int spareSlot) {
       case Algebra.Order _ -> needed <= MAX_SORTED_ROWS;
       // Two stores may hold one triple, which their counts would not show.
       case Algebra.Group group ->
-          Long.bitCount(site.stores()) == 1
+          (Long.bitCount(site.stores()) == 1 || site.subjects() == Subjects.COLOCATED)
               && group.aggregates().stream().allMatch(Reduction::merges);
       default -> false;
     };

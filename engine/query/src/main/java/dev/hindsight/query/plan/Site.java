@@ -7,12 +7,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Consecutive items that travel as one fragment. More than a pattern and its filters go together
  * only where one shard provably holds every match: the store is their only source, and it either
- * has one shard or they all share the subject.
+ * has one shard or they all share the subject. Patterns of one subject also go together to several
+ * stores that are proven to {@linkplain Colocation divide their subjects}.
  *
  * @param subject that of the first pattern; null if the fragment starts with something else
  * @param variables those that the fragment has, as keys or from its items
  */
-record Site(long stores, @Nullable Operand subject, Slots variables) {
+record Site(long stores, @Nullable Operand subject, Slots variables, Subjects subjects) {
+  /** A filter of shared subjects is sent if it is no larger than this, and this for each match. */
+  private static final int FREE_FILTER_BYTES = 2048;
+
+  private static final int FILTER_BYTES_PER_MATCH = 128;
+
   /**
    * The site that an item starts, or null if it runs at the gateway.
    *
@@ -25,7 +31,12 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
     }
     long stores = sources.of(item.id());
     return switch (item.operation()) {
-      case Pattern pattern -> new Site(stores, pattern.subject(), pattern.variables());
+      case Pattern pattern ->
+          new Site(
+              stores,
+              pattern.subject(),
+              pattern.variables(),
+              sources.colocation().covers(stores, pattern) ? Subjects.COLOCATED : Subjects.ANY);
       case Operation.Subquery subquery
           when !subquery.modifiers().isEmpty()
               && QuickCount.applies(subquery.modifiers().getLast(), subquery.body()) ->
@@ -37,10 +48,10 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
               && subquery.substituted().isEmpty()
               && isOneShard(stores, sources)
               && canTravel(subquery.body(), Slots.NONE) ->
-          new Site(stores, null, item.variables().mentioned());
+          new Site(stores, null, item.variables().mentioned(), Subjects.ANY);
       case Operation.Walk _, Operation.Union _, Operation.Subquery _
           when isOneShard(stores, sources) && canTravel(item, certain) ->
-          new Site(stores, null, item.variables().mentioned());
+          new Site(stores, null, item.variables().mentioned(), Subjects.ANY);
       default -> null;
     };
   }
@@ -50,9 +61,9 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
 
     boolean local =
         item.isEager()
-            || (Long.bitCount(stores) == 1
+            || ((Long.bitCount(stores) == 1 || subjects == Subjects.COLOCATED)
                 && (sources.of(item.id()) & ~stores) == 0
-                && (isOneShard(stores, sources) || sharesSubject(item)));
+                && (isOneShard(stores, sources) || sharesSubject(item, sources)));
     Slots mentioned = item.variables().mentioned();
     if (!local
         || !variables.containsAll(mentioned.and(possible))
@@ -62,19 +73,43 @@ record Site(long stores, @Nullable Operand subject, Slots variables) {
         || item.operation() instanceof Operation.Subquery) {
       return null;
     }
-    return new Site(stores, subject, variables.plus(item.variables().possible()));
+    return new Site(stores, subject, variables.plus(item.variables().possible()), subjects);
   }
 
-  private boolean sharesSubject(Item item) {
+  Site with(Subjects others) {
+    return new Site(stores, subject, variables, others);
+  }
+
+  /** Whether the gateway knows its subject before it asks, given what is surely bound. */
+  boolean hasSubjectAsKey(Slots certain) {
+    return !(subject instanceof Operand.Variable) || certain.has(subject);
+  }
+
+  /**
+   * This site where its first pattern has so many matches, which may not repay sending a filter.
+   */
+  Site forMatches(double matches, Slots certain, Sources sources) {
+    return subjects == Subjects.COLOCATED
+            && !hasSubjectAsKey(certain)
+            && sources.colocation().filterBytes(stores)
+                > FREE_FILTER_BYTES + FILTER_BYTES_PER_MATCH * matches
+        ? with(Subjects.ANY)
+        : this;
+  }
+
+  private boolean sharesSubject(Item item, Sources sources) {
     return switch (item.operation()) {
-      case Pattern pattern -> pattern.subject().equals(subject);
+      case Pattern pattern ->
+          pattern.subject().equals(subject)
+              && (subjects != Subjects.COLOCATED || sources.colocation().covers(stores, pattern));
       case Operation.Walk _, Operation.Subquery _, Operation.Minus _ -> false;
       default ->
           item.operation().blocks().stream()
               .allMatch(
                   block ->
                       !block.hidden().has(subject)
-                          && block.items().stream().allMatch(this::sharesSubject));
+                          && block.items().stream()
+                              .allMatch(inner -> sharesSubject(inner, sources)));
     };
   }
 

@@ -24,9 +24,13 @@ public final class Sources {
   private final Coverage coverage;
 
   /** The items that must ask a store, because the copy does not cover something in them. */
-  private final BitSet fetched = new BitSet();
+  private final BitSet fetched;
 
-  private final Block root;
+  private final QueryBlocks blocks;
+  private final Colocation colocation;
+
+  /** Threads may each make it, and all make the same. */
+  private volatile @Nullable List<Star> stars;
 
   /** A subject or an object that is a variable. */
   private record VariableEnd(int item, int slot, NamespaceProof proof) {}
@@ -51,7 +55,9 @@ public final class Sources {
       boolean acrossPatterns,
       Coverage coverage) {
     this.coverage = coverage;
-    root = outline.root();
+    blocks = outline;
+    fetched = new BitSet();
+    colocation = Colocation.NONE;
     this.catalog = catalog;
     this.allowed = allowed & catalog.layout().allStores();
     this.acrossPatterns = acrossPatterns;
@@ -68,6 +74,38 @@ public final class Sources {
     }
   }
 
+  private Sources(Sources other, Colocation colocation) {
+    catalog = other.catalog;
+    allowed = other.allowed;
+    acrossPatterns = other.acrossPatterns;
+    masks = other.masks;
+    coverage = other.coverage;
+    fetched = other.fetched;
+    blocks = other.blocks;
+    stars = other.stars;
+    this.colocation = colocation;
+  }
+
+  /** These sources, with what some proofs say of their stars. */
+  public Sources with(Colocation proven) {
+    Colocation relevant = proven.byStores().isEmpty() ? Colocation.NONE : proven.within(stars());
+    return relevant.equals(colocation) ? this : new Sources(this, relevant);
+  }
+
+  public Colocation colocation() {
+    return colocation;
+  }
+
+  /** The patterns that several stores must be asked for, by their subjects. */
+  public List<Star> stars() {
+    List<Star> known = stars;
+    if (known == null) {
+      known = Star.allOf(blocks, this);
+      stars = known;
+    }
+    return known;
+  }
+
   /** The mask of the stores that an item, or anything in it, may read. */
   public long of(int item) {
     return masks[item];
@@ -79,7 +117,7 @@ public final class Sources {
   }
 
   public boolean isAllLocal() {
-    return coverage != Coverage.NONE && isLocal(root);
+    return coverage != Coverage.NONE && isLocal(blocks.root());
   }
 
   /** Whether the same items are local in both, which are of one outline. */

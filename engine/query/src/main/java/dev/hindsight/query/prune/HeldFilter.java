@@ -1,5 +1,7 @@
 package dev.hindsight.query.prune;
 
+import dev.hindsight.operators.KeyFilter;
+
 /** A {@link KeyFilter} that a gateway keeps up to date. It proves nothing until it is complete. */
 final class HeldFilter {
   private final KeyFilter filter;
@@ -26,6 +28,11 @@ final class HeldFilter {
 
   long bytes() {
     return (long) Long.BYTES * filter.words();
+  }
+
+  /** About how many keys it has taken. */
+  long added() {
+    return added;
   }
 
   void holdsFrom(long version) {

@@ -6,6 +6,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.operators.KeyFilter;
 import dev.hindsight.storage.KeyHashes;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.storage.ShardViews;

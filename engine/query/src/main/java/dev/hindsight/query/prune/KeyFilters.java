@@ -86,6 +86,7 @@ public final class KeyFilters implements MemoryAccount.Cache {
   private final Network network;
   private final Map<Term, Places> byPredicate = new ConcurrentHashMap<>();
   private final RedundancyProofs redundancyProofs = new RedundancyProofs();
+  private final Colocations colocations = new Colocations();
   private volatile @Nullable Catalog heard;
   private final AtomicLong bytes = new AtomicLong();
 
@@ -103,6 +104,7 @@ public final class KeyFilters implements MemoryAccount.Cache {
     }
     heard = after;
     redundancyProofs.changed(change, after);
+    colocations.changed(change, after);
     if (change instanceof CommitRecord record) {
       for (CommitRecord.Effect effect : record.effects()) {
         for (Term predicate : effect.among(byPredicate.keySet())) {
@@ -119,12 +121,13 @@ public final class KeyFilters implements MemoryAccount.Cache {
   public synchronized void jumped(Catalog to) {
     heard = to;
     redundancyProofs.jumped(to);
+    colocations.jumped(to);
     byPredicate.clear();
     bytes.set(0);
   }
 
   public long bytesHeld() {
-    return bytes.get() + redundancyProofs.bytesHeld();
+    return bytes.get() + redundancyProofs.bytesHeld() + colocations.bytesHeld();
   }
 
   /** Fetching them all again is worth it only for much memory, so a little counts as none. */
@@ -143,6 +146,11 @@ public final class KeyFilters implements MemoryAccount.Cache {
   /** The other proofs that history calls for, which hear of commits through this. */
   public RedundancyProofs redundancyProofs() {
     return redundancyProofs;
+  }
+
+  /** The proofs that let stars travel whole, which hear of commits through this. */
+  public Colocations colocations() {
+    return colocations;
   }
 
   Probe probe(Term predicate, long version) {

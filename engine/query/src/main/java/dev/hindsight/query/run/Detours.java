@@ -144,6 +144,11 @@ public final class Detours {
     return (long) (unscouted * shortList(plan.choices()));
   }
 
+  /** The rows that a run may join in the gateway before scouts are worth their rounds. */
+  long unscoutedRows() {
+    return unscouted() * plan.choices().blindRows();
+  }
+
   /**
    * The entries of a list that is not worth a round to avoid. It rises with the trust in the plan.
    */

@@ -1,6 +1,7 @@
 package dev.hindsight.query.run;
 
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
@@ -12,6 +13,7 @@ import dev.hindsight.query.Transaction;
 import dev.hindsight.query.plan.Leaves;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the operators that reach beyond the gateway. */
 record GatewayLeaves(Catalog catalog) implements Leaves {
@@ -21,6 +23,11 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
   @Override
   public Operator remote(Dispatch dispatch) {
     return new RemoteOperator(catalog, dispatch, false);
+  }
+
+  @Override
+  public Operator starBranch(long stores, @Nullable Operand key, boolean shared, Operator body) {
+    return new StarBranch(stores, key, shared, body);
   }
 
   @Override

@@ -4,7 +4,10 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Lookup;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what a run does when replicas announce a long list, and wait. */
+/**
+ * Decides what a run does when replicas announce a long list, and wait, and when its own rows
+ * multiply.
+ */
 sealed interface ListWatch permits Race, DetourBudget {
   /**
    * How many index entries each of some shards may read unannounced, when the run has read so many.
@@ -24,4 +27,12 @@ sealed interface ListWatch permits Race, DetourBudget {
    * given the whole answer, or this one, unfinished. The sink must be empty.
    */
   @Nullable RunStats instead(LongList list, QueryRun run);
+
+  /**
+   * Hears that the run's joins have made so many rows in all, the latest from a look-up. Null if it
+   * is to go on, and otherwise another run that has given the whole answer. The sink must be empty.
+   */
+  default @Nullable RunStats insteadOfProduct(Lookup latest, long rows, QueryRun run) {
+    return null;
+  }
 }

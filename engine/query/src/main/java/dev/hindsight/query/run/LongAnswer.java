@@ -22,9 +22,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An answer too long to remember, joined page by page. A row that several stores hold is left to
- * the first of them, by asking the stores before whether they hold it too.
+ * the first of them, by noting the rows that have come or, if those are too many or their terms may
+ * be forgotten, by asking the stores before whether they hold it too.
  */
 final class LongAnswer {
+  /** In batches. */
+  private static final int MOST_NOTED_ROWS = 128;
+
   private final QueryRun run;
   private final RemoteFragment remote;
   private final Leaves.Dispatch dispatch;
@@ -33,6 +37,11 @@ final class LongAnswer {
   private final List<Sent> calls;
   private final List<List<Page>> firstPages;
   private @Nullable RemoteOperator checker;
+
+  /** Every row that has come, or null. */
+  private @Nullable TupleSet noted;
+
+  private long notedBytes;
 
   /** The calls come in the order of their stores, each with the pages that it has given so far. */
   LongAnswer(
@@ -48,6 +57,7 @@ final class LongAnswer {
     this.firstPages = firstPages;
     dispatch = remote.dispatch;
     fragment = dispatch.fragment();
+    noted = dispatch.forgets() ? null : new TupleSet(remote.tableSlots.length);
   }
 
   /** Joins the rows to a batch whose keys are numbered, and says whether more are wanted. */
@@ -73,8 +83,8 @@ final class LongAnswer {
         StepCounts counts = new StepCounts(run, dispatch);
         page.read(run, sent.keys(), sent.keys().length, columns, 0, run.footprint());
         Batch found = new Batch(columns, page.rows());
-        if (sent.overlaps() && (dispatch.stores() & earlierStores) != 0 && found.size() > 0) {
-          found = withoutHeld(found, earlierStores);
+        if (sent.overlaps() && found.size() > 0) {
+          found = withoutRepeats(found, earlierStores);
           counts.keep((double) found.size() / page.rows());
         }
         table.addAll(found.columns(), found.size());
@@ -94,6 +104,7 @@ final class LongAnswer {
         }
       }
     }
+    stopNoting();
     return wanted && table.join(run, keyed, sink);
   }
 
@@ -104,6 +115,29 @@ final class LongAnswer {
         firstPages.get(i).add(remote.nextPage(run, calls.get(i), 1));
       }
     }
+  }
+
+  private Batch withoutRepeats(Batch found, long earlierStores) {
+    TupleSet seen = noted;
+    if (seen == null) {
+      return (dispatch.stores() & earlierStores) == 0 ? found : withoutHeld(found, earlierStores);
+    }
+    Batch fresh = seen.addNew(found);
+    long bytes = JoinTable.bytes(remote.tableSlots.length, fresh.size());
+    notedBytes += bytes;
+    if (seen.size() > MOST_NOTED_ROWS * run.batchRows() || !run.hasRoomToSpare(notedBytes)) {
+      notedBytes -= bytes;
+      stopNoting();
+    } else {
+      run.reserve(bytes);
+    }
+    return fresh;
+  }
+
+  private void stopNoting() {
+    noted = null;
+    run.release(notedBytes);
+    notedBytes = 0;
   }
 
   /** Those of a page's rows that none of some stores holds. */
@@ -149,9 +183,6 @@ final class LongAnswer {
             whole,
             new int[0],
             true);
-    return new RemoteOperator(
-        run.query().catalog(),
-        new Leaves.Dispatch(check, dispatch.stores(), dispatch.route(), dispatch.keySlot(), false),
-        remote.defaultAsNamed);
+    return new RemoteOperator(run.query().catalog(), dispatch.with(check), remote.defaultAsNamed);
   }
 }

@@ -9,6 +9,7 @@ import dev.hindsight.operators.Operators;
 import dev.hindsight.query.ForeignFeatures;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Colocation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.PlanBuilder;
 import dev.hindsight.query.plan.QueryBlocks;
@@ -45,6 +46,7 @@ public final class PreparedPlan {
       long stores,
       PlanBuilder.Mode mode,
       Coverage coverage,
+      Colocation colocation,
       Compiled compiled) {}
 
   private final QueryBlocks blocks;
@@ -96,9 +98,15 @@ public final class PreparedPlan {
     return outputs;
   }
 
-  Compiled compiled(Catalog catalog, long stores, PlanBuilder.Mode mode, Coverage coverage) {
+  Compiled compiled(
+      Catalog catalog,
+      long stores,
+      PlanBuilder.Mode mode,
+      Coverage coverage,
+      Colocation colocation) {
     for (Variant variant : variants) {
       if (variant.coverage == coverage
+          && variant.colocation == colocation
           && variant.summary == catalog.summary()
           && variant.layout == catalog.layout()
           && variant.stores == stores
@@ -106,21 +114,29 @@ public final class PreparedPlan {
         return variant.compiled;
       }
     }
-    return refit(catalog, stores, mode, coverage);
+    return refit(catalog, stores, mode, coverage, colocation);
   }
 
-  private Compiled refit(Catalog catalog, long stores, PlanBuilder.Mode mode, Coverage coverage) {
+  private Compiled refit(
+      Catalog catalog,
+      long stores,
+      PlanBuilder.Mode mode,
+      Coverage coverage,
+      Colocation colocation) {
     // An update must hear of every key that it depends on, so there no pattern rules out another's.
     Sources sources =
-        new Sources(blocks, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS, coverage);
+        new Sources(blocks, catalog, stores, mode == PlanBuilder.Mode.FRAGMENTS, coverage)
+            .with(colocation);
     List<Variant> others = new ArrayList<>();
     Compiled compiled = null;
     for (Variant variant : variants) {
       if (variant.stores != stores
           || variant.mode != mode
-          || !sources.isAsLocalAs(variant.compiled.sources)) {
+          || !sources.isAsLocalAs(variant.compiled.sources)
+          || (variant.colocation == Colocation.NONE) != (colocation == Colocation.NONE)) {
         others.add(variant);
       } else if (variant.layout == catalog.layout()
+          && sources.colocation().equals(variant.compiled.sources.colocation())
           && stillFits(variant.summary, catalog.summary())) {
         compiled = variant.compiled;
       }
@@ -129,7 +145,8 @@ public final class PreparedPlan {
       compiled = compile(sources, mode, PlanBuilder.Counting.FOR_HISTORY);
     }
     others.addFirst(
-        new Variant(catalog.summary(), catalog.layout(), stores, mode, coverage, compiled));
+        new Variant(
+            catalog.summary(), catalog.layout(), stores, mode, coverage, colocation, compiled));
     variants = List.copyOf(others.subList(0, Math.min(MAX_VARIANTS, others.size())));
     return compiled;
   }

@@ -5,6 +5,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Release;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.ForeignFeatures;
 import dev.hindsight.query.Query;
@@ -12,19 +13,26 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.Transaction;
+import dev.hindsight.query.plan.Colocation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.PlanBuilder;
 import dev.hindsight.query.plan.QueryBlocks;
+import dev.hindsight.query.plan.Sources;
+import dev.hindsight.query.plan.Star;
+import dev.hindsight.query.prune.Colocations;
 import dev.hindsight.query.prune.KeyFilters;
 import dev.hindsight.query.prune.SourceProofs;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
+import io.netty.util.concurrent.EventExecutor;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +74,7 @@ public final class QueryEngine {
 
   private final Federation federation;
   private final WorkTotals totals = new WorkTotals();
+  private final LongAdder wholeStarRuns = new LongAdder();
 
   public QueryEngine(Network network, Endpoints endpoints) {
     this(network, endpoints, Limits.DEFAULT);
@@ -117,6 +126,7 @@ public final class QueryEngine {
   public Map<String, Number> metrics() {
     Map<String, Number> all = new HashMap<>(totals.metrics());
     all.put("hindsight_work_packets_total", federation.selector().packets());
+    all.put("hindsight_work_whole_star_runs_total", wholeStarRuns.sum());
     all.put("hindsight_memory_held_bytes", MemoryAccount.PROCESS.heldBytes());
     return all;
   }
@@ -145,15 +155,21 @@ public final class QueryEngine {
     for (int attempt = 1; ; attempt++) {
       ServingCopy.State copy =
           mayReadCopy ? query.copy().at(query.catalog()) : ServingCopy.State.NONE;
+      boolean mayUseProofs = mayUseProofs(query, mode);
+      Colocations.Proofs proofs =
+          mayUseProofs ? colocations().at(query.catalog().version()) : Colocations.Proofs.NONE;
       PreparedPlan.Compiled compiled =
-          plan.compiled(query.catalog(), query.stores(), mode, copy.coverage());
+          plan.compiled(
+              query.catalog(), query.stores(), mode, copy.coverage(), proofs.colocation());
       ShardView view = open(copy, compiled.built(), query);
       if (view == null && attempt == 1 && !query.copy().at(query.catalog()).equals(copy)) {
         // A successor has just taken over.
         return run(query, plan, budget, sink, watch);
       }
       if (view == null) {
-        compiled = plan.compiled(query.catalog(), query.stores(), mode, Coverage.NONE);
+        compiled =
+            plan.compiled(
+                query.catalog(), query.stores(), mode, Coverage.NONE, proofs.colocation());
         view = ShardView.empty();
       }
       if (sink.clock() != null) {
@@ -170,7 +186,12 @@ public final class QueryEngine {
               sink,
               attempt > 1)) {
         sink.served(compiled.served());
-        return run.execute(compiled, plan.outputs(), watch);
+        RunStats stats = run.execute(compiled, plan.outputs(), watch, proofs);
+        if (mayUseProofs && compiled.built().asksStores()) {
+          reportStars(query, compiled.sources(), stats);
+          wholeStarRuns.add(run.shortcuts().contains(Shortcut.WHOLE_STAR) ? 1 : 0);
+        }
+        return stats;
       } catch (ShardCall.CutShort failure) {
         if (attempt == MAX_ATTEMPTS || !sink.reset()) {
           throw failure;
@@ -189,6 +210,38 @@ public final class QueryEngine {
         mayReadCopy = false;
       }
     }
+  }
+
+  private boolean mayUseProofs(Query query, PlanBuilder.Mode mode) {
+    return mode == PlanBuilder.Mode.FRAGMENTS
+        && !query.baseline()
+        && federation.network().level() >= Release.THIRD_LEVEL;
+  }
+
+  /** Tells history how much a run has joined at the gateway that a proof might have spared it. */
+  private void reportStars(Query query, Sources sources, RunStats stats) {
+    for (Star star : sources.stars()) {
+      if (!sources.colocation().covers(star)) {
+        colocations()
+            .joined(star, star.rowsThrough(stats), new ProofScans(federation, query)::subjects);
+      }
+    }
+  }
+
+  /** Tries now to prove that a query's stars can travel whole, and does not wait for history. */
+  public void proveStars(Query query, QueryBlocks blocks, EventExecutor loop) {
+    for (Star star : new Sources(blocks, query.catalog(), query.stores(), true).stars()) {
+      Fiber.await(colocations().prove(star, new ProofScans(federation, query)::subjects, loop));
+    }
+  }
+
+  /** The stars that can travel whole now, for planning. */
+  public Colocation colocation() {
+    return colocations().latest();
+  }
+
+  private Colocations colocations() {
+    return federation.filters().colocations();
   }
 
   private PlanBuilder.Counting countingForAnalysis() {

@@ -10,6 +10,7 @@ import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.ShardRun;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.fragment.Page;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
@@ -17,11 +18,16 @@ import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Lookup;
 import dev.hindsight.query.plan.Sources;
 import dev.hindsight.query.plan.Work;
+import dev.hindsight.query.prune.Colocations;
+import dev.hindsight.query.prune.SharedSubjects;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +75,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private final List<ShardCall> calls = new ArrayList<>();
   private @Nullable ListWatch watch;
   private @Nullable Sources sources;
+  private Colocations.Proofs proofs = Colocations.Proofs.NONE;
+
+  /** Both branches of a star must divide the subjects alike, whatever is written meanwhile. */
+  private Map<Long, SharedSubjects.Listing> listings = Map.of();
+
   private final List<ShardCall> unsent = new ArrayList<>();
   private Work ofDetours = Work.NONE;
   private double limitMicros;
@@ -92,6 +103,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private long remoteEntries;
   private long cells;
   private long remoteRows;
+  private long joinedRows;
 
   QueryRun(
       Federation federation,
@@ -122,8 +134,10 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     timeStepsOn(sink.clock());
   }
 
-  RunStats execute(PreparedPlan.Compiled plan, int[] outputs, ListWatch itsWatch) {
+  RunStats execute(
+      PreparedPlan.Compiled plan, int[] outputs, ListWatch itsWatch, Colocations.Proofs itsProofs) {
     watch = itsWatch;
+    proofs = itsProofs;
     sources = plan.sources();
     query.deadline().check();
     try {
@@ -222,6 +236,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     return Math.min(
         federation.limits().spillBytes(),
         federation.memory().isShort() ? crowdedSpillBytes() : Long.MAX_VALUE);
+  }
+
+  /** Whether it may hold so much more in a table that only saves work. */
+  boolean hasRoomToSpare(long bytes) {
+    return bytesHeld() + bytes < spillBytes() / 2 && !federation.memory().isShort();
   }
 
   /** Moving to disk takes room too, so a run begins with that while most of its room is left. */
@@ -337,6 +356,13 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     return requireNonNull(sources);
   }
 
+  /** The subjects that some stores may share, if the plan rests on a proof for those. */
+  SharedSubjects.Listing sharedSubjects(long among) {
+    listings = listings.isEmpty() ? new HashMap<>() : listings;
+    return listings.computeIfAbsent(
+        among, _ -> requireNonNull(proofs.shared().get(among)).listing());
+  }
+
   /** Hears that replicas wait before a list. It returns only if they are to read it. */
   void announced(LongList list) {
     if (watch == null || resultRows > 0) {
@@ -347,17 +373,43 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     if (other == null) {
       return;
     }
-    if (other.finished() && isAnalyzed()) {
-      System.arraycopy(other.rowsIn(), 0, rowsIn(), 0, rowsIn().length);
-      System.arraycopy(other.rowsOut(), 0, rowsOut(), 0, rowsOut().length);
-      resultRows = other.resultRows();
-    } else if (other.finished()) {
+    if (other.finished()) {
       // History must hear of the hub, or this plan would look good for having stopped.
       int item = list.lookup().item();
       count(item, 0, rowsIn()[item] > 0 ? list.entries() : 0);
-      resultRows = other.resultRows();
+      overtakenBy(other);
     }
     throw new Left(other.finished());
+  }
+
+  /**
+   * Hears that rows of stores have been joined into so many more. It returns unless a detour has
+   * given the answer. A run with a budget is planned again when it passes that, so it needs none.
+   */
+  void joined(@Nullable Lookup lookup, int rows) {
+    joinedRows += rows;
+    if (watch == null
+        || lookup == null
+        || resultRows > 0
+        || budget.micros() < Double.POSITIVE_INFINITY) {
+      return;
+    }
+    RunStats other =
+        this.<@Nullable RunStats>seeking(
+            null, () -> requireNonNull(watch).insteadOfProduct(lookup, joinedRows, this));
+    if (other != null) {
+      sink.took(Set.of(Shortcut.PRODUCT_AVOIDED));
+      overtakenBy(other);
+      throw new Left(true);
+    }
+  }
+
+  private void overtakenBy(RunStats other) {
+    if (isAnalyzed()) {
+      System.arraycopy(other.rowsIn(), 0, rowsIn(), 0, rowsIn().length);
+      System.arraycopy(other.rowsOut(), 0, rowsOut(), 0, rowsOut().length);
+    }
+    resultRows = other.resultRows();
   }
 
   /** Counts a detour's work as its own. */

@@ -8,6 +8,7 @@ import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.FreeBlock;
 import dev.hindsight.query.plan.Lookup;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The first detour is a guess, which costs little. Once the query is to read much, scouts go to
  * the stores, and the order that they find is tried. So what it reads rests on no estimate.
+ *
+ * <p>Rows may also multiply in the gateway, from lists that are all short. Scouts then go out too,
+ * and again each time that the rows have grown fourfold.
  */
 final class Race implements ListWatch {
   /** About what an entry costs once it has been sent, and asked about in the next step. */
@@ -44,6 +48,11 @@ final class Race implements ListWatch {
   /** An order may read this many times what scouts foresaw. */
   private static final int SURPRISE = 2;
 
+  /** Joined rows are a product if there are so many for each index entry that was read. */
+  private static final int ROWS_PER_ENTRY = 4;
+
+  private static final int PRODUCT_GROWTH = 4;
+
   /** What may befall one plan and not another. */
   private static final Set<ErrorCode> MISHAPS =
       EnumSet.of(ErrorCode.MEMORY_LIMIT, ErrorCode.STORE_UNREACHABLE, ErrorCode.OVERLOADED);
@@ -61,6 +70,9 @@ final class Race implements ListWatch {
 
   /** The entries up to which scouts have agreed with this run. */
   private long foreseen;
+
+  /** The joined rows up to which they have. */
+  private long foreseenRows;
 
   Race(QueryEngine engine, Query query, PreparedPlan plan, ResultSink sink) {
     this.engine = engine;
@@ -99,18 +111,51 @@ final class Race implements ListWatch {
       if (guessed != null || !isMuch) {
         return guessed;
       }
-      RunStats scouted = block == null ? null : scout(ways, block, list, run);
+      RunStats scouted = block == null ? null : scout(ways, block, list, run, 0);
       if (scouted == null) {
         goOn(ways, list, run);
       }
       return scouted;
     } catch (HindsightException failure) {
-      if (MISHAPS.contains(failure.code()) && !(failure instanceof Refusal) && sink.reset()) {
-        detours = null;
-        return null;
+      goOnAfter(failure);
+      return null;
+    }
+  }
+
+  @Override
+  public @Nullable RunStats insteadOfProduct(Lookup latest, long rows, QueryRun run) {
+    Detours ways = detours;
+    if (ways == null
+        || rows <= Math.max(foreseenRows, ways.unscoutedRows())
+        || rows <= ROWS_PER_ENTRY * run.entriesRead()
+        || run.work().micros() >= MOST_MICROS) {
+      return null;
+    }
+    LongList product = new LongList(latest, new int[0], 1, rows);
+    FreeBlock block = blockOf(product, run);
+    if (block == null) {
+      return null;
+    }
+    boolean isFirst = foreseenRows == 0;
+    foreseenRows = PRODUCT_GROWTH * rows;
+    try {
+      RunStats scouted = scout(ways, block, product, run, rows / STEPS);
+      if (scouted == null && isFirst) {
+        ways.scoutsAgreed();
       }
+      return scouted;
+    } catch (HindsightException failure) {
+      goOnAfter(failure);
+      return null;
+    }
+  }
+
+  /** Throws a detour's failure, unless the first run may well not meet it. */
+  private void goOnAfter(HindsightException failure) {
+    if (!MISHAPS.contains(failure.code()) || failure instanceof Refusal || !sink.reset()) {
       throw failure;
     }
+    detours = null;
   }
 
   /** The entries that the run may read in all before scouts are sent. */
@@ -159,7 +204,9 @@ final class Race implements ListWatch {
     return tried.finished() ? tried : null;
   }
 
-  private @Nullable RunStats scout(Detours ways, FreeBlock block, LongList list, QueryRun run) {
+  /** An order may read a list of {@code allowed} entries even where scouts foresaw none. */
+  private @Nullable RunStats scout(
+      Detours ways, FreeBlock block, LongList list, QueryRun run, long allowed) {
     RemoteSampling earlier = expeditionOf(run);
     if (earlier != null && earlier.block != block) {
       run.forget(this);
@@ -168,19 +215,25 @@ final class Race implements ListWatch {
         run.local(
             this, () -> new RemoteSampling(block, run, plan.choices().blindRows(), list.entries()));
     remoteSampling.met(list);
+    int[] failed = {};
     for (int tried = 0; tried < MAX_SCOUTED_ORDERS && run.work().micros() < MOST_MICROS; tried++) {
       RemoteSampling.Advice advice = remoteSampling.around(list);
-      if (advice == null) {
+      if (advice == null || Arrays.equals(advice.order().members(), failed)) {
         break;
       }
       PreparedPlan other = ways.scouted(block, advice.order(), query.catalog());
-      long longest = shortList() + (long) Math.min(SURPRISE * advice.order().cost(), MOST_MICROS);
+      long longest =
+          shortList()
+              + (long)
+                  Math.min(
+                      Math.max((double) allowed, SURPRISE * advice.order().cost()), MOST_MICROS);
       DetourBudget detourBudget = new DetourBudget(longest, STEPS * longest, shortList());
       RunStats stats = detour(other, detourBudget, run);
       if (stats.finished()) {
         ways.scoutsWon(other, list, 2 * stats.work().entries() < advice.onward());
         return stats;
       }
+      failed = advice.order().members();
       LongList missed = detourBudget.lostAt();
       if (missed == null || block.member(missed.lookup().item()) < 0) {
         break;

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.TupleSet;
@@ -115,7 +116,7 @@ final class RemoteFragment {
           fragment,
           fragmentBytes,
           dataset(run),
-          run);
+          index -> parameter(run, index));
       byte[] request = head.number(numbers.length).followedBy(keys);
       Encoder.SPARES.giveBack(head);
       Encoder.SPARES.giveBack(keys);
@@ -125,6 +126,13 @@ final class RemoteFragment {
               numbers,
               overlaps));
     }
+  }
+
+  private Term parameter(QueryRun run, int index) {
+    int[] all = fragment.parameters();
+    return dispatch.subjects().needFilter() && index == all[all.length - 1]
+        ? run.sharedSubjects(dispatch.stores()).parameter()
+        : run.parameter(index);
   }
 
   /**

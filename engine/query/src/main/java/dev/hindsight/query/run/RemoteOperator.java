@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
-import java.util.stream.IntStream;
 
 /**
  * Joins batches to a fragment that stores run.
@@ -29,6 +28,11 @@ import java.util.stream.IntStream;
  * remember is a {@link LongAnswer}.
  */
 final class RemoteOperator implements Operator {
+  /** In batches: the keys and rows that are always remembered, and those while memory is ample. */
+  private static final int LEAST_REMEMBERED = 8;
+
+  private static final int MOST_REMEMBERED = 64;
+
   /** The keys that one run has asked about, and the rows that they gave. */
   private final class Memory {
     final TupleSet keys = new TupleSet(fragment.keys().length);
@@ -57,14 +61,17 @@ final class RemoteOperator implements Operator {
     fragment = dispatch.fragment();
 
     router = new ShardRouter(catalog, dispatch.stores(), dispatch.route(), fragment.keys());
-    isCoverable = Long.bitCount(dispatch.stores()) > 1 && router.bindsSubject();
+    isCoverable =
+        Long.bitCount(dispatch.stores()) > 1
+            && !dispatch.subjects().areDisjoint()
+            && router.bindsSubject();
   }
 
   @Override
   public void prefetch(Run run, Batch input) {
     QueryRun query = (QueryRun) run;
     if (query.mayAskAhead()) {
-      ask(query, memory(run, input), input, -1L, true, query.shortList());
+      ask(query, memory(query), input, -1L, true, query.shortList());
     }
   }
 
@@ -121,11 +128,15 @@ final class RemoteOperator implements Operator {
       Sink sink,
       long mostEntries,
       Operator otherwise) {
-    Memory memory = memory(run, input);
+    Memory memory = memory(run);
     int sentAhead = memory.unreadKeys;
     int[] numbers = ask(run, memory, input, stores, covered, mostEntries);
     Batch keyed = input.with(dispatch.keySlot(), numbers);
-    Sink unkeyed = batch -> sink.accept(batch.without(dispatch.keySlot()));
+    Sink unkeyed =
+        batch -> {
+          run.joined(dispatch.lookup(), batch.size());
+          return sink.accept(batch.without(dispatch.keySlot()));
+        };
     List<Sent> pending = memory.pending;
     if (pending.isEmpty()) {
       run.count(dispatch.firstItem(), memory.unreadKeys, 0);
@@ -175,25 +186,19 @@ final class RemoteOperator implements Operator {
     return memory.rows.join(run, keyed, unkeyed);
   }
 
-  private Memory memory(Run run, Batch input) {
+  private Memory memory(QueryRun run) {
     Memory memory = run.local(this, Memory::new);
-    if (memory.pending.isEmpty()
-        && (memory.rows.size() + memory.keys.size() > 8 * run.batchRows()
-            || isInTheWay(memory, input))
-        && fragment.keys().length > 0) {
+    if (memory.pending.isEmpty() && isFull(run, memory) && fragment.keys().length > 0) {
       forget(run, memory);
       return run.local(this, Memory::new);
     }
     return memory;
   }
 
-  /** A few new keys, as on each level of a deep path, are not worth indexing all old rows again. */
-  private boolean isInTheWay(Memory memory, Batch input) {
-    if (memory.rows.size() < 16L * input.size() + 256) {
-      return false;
-    }
-    int[][] columns = input.columns(fragment.keys());
-    return IntStream.range(0, input.size()).allMatch(row -> memory.keys.find(columns, row) < 0);
+  private static boolean isFull(QueryRun run, Memory memory) {
+    int held = memory.rows.size() + memory.keys.size();
+    return held > LEAST_REMEMBERED * run.batchRows()
+        && (held > MOST_REMEMBERED * run.batchRows() || !run.hasRoomToSpare(memory.bytes));
   }
 
   private void forget(Run run, Memory memory) {
@@ -243,6 +248,7 @@ final class RemoteOperator implements Operator {
   private void send(QueryRun run, Memory memory, List<ShardRouter.Target> targets, long quiet) {
     boolean overlaps =
         !fragment.distinct()
+            && !dispatch.subjects().areDisjoint()
             && targets.size() > 1
             && targets.getFirst().shard().store() != targets.getLast().shard().store();
     long ofEach = remote.quietEntries(run, quiet, targets.size());
@@ -285,8 +291,7 @@ final class RemoteOperator implements Operator {
     memory.unreadKeys = 0;
     Batch rows = new Batch(columns, total);
     if (counts != null) {
-      TupleSet seen = new TupleSet(columns.length).expect(total);
-      rows = rows.where(row -> seen.addIfNew(columns, row));
+      rows = new TupleSet(columns.length).expect(total).addNew(rows);
       counts.keep((double) rows.size() / total);
       if (isCoverable && rows.size() < total) {
         noteRepeats(run, memory.pending, pages, rows.size());
@@ -327,8 +332,7 @@ final class RemoteOperator implements Operator {
               dispatch.route(),
               repeating,
               covering,
-              (catalog, pair, hashes) ->
-                  new Difference(federation, cause, catalog, pair).subjects(hashes));
+              new ProofScans(federation, cause)::unrepeated);
     }
   }
 

@@ -323,7 +323,7 @@ final class ShardCall {
     lastFailure = null;
     newLayout = null;
     if (delivered == null) {
-      delivered = new Delivered(fragment, run.federation().scratch());
+      delivered = new Delivered(fragment, run.federation().scratch(), run.account());
     } else if (winner.opens) {
       restarts++;
       // Only a last page says what was read, so nothing tells what the earlier rows depend on.

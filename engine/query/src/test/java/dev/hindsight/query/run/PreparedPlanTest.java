@@ -10,6 +10,7 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Colocation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
@@ -88,7 +89,11 @@ class PreparedPlanTest {
 
   private static Operator operator(TestFederation stores, PreparedPlan plan) {
     return plan.compiled(
-            stores.catalog(), Query.ALL_STORES, PlanBuilder.Mode.FRAGMENTS, Coverage.NONE)
+            stores.catalog(),
+            Query.ALL_STORES,
+            PlanBuilder.Mode.FRAGMENTS,
+            Coverage.NONE,
+            Colocation.NONE)
         .operator();
   }
 

@@ -100,7 +100,8 @@ class RewriteDifferentialTest {
 
   private void world(long seed) {
     Random random = new Random(new SplittableRandom(seed).nextLong());
-    World all = World.drawManyToMany(random, seed % 2 == 0);
+    World drawn = World.drawManyToMany(random, seed % 2 == 0);
+    World all = seed % 8 == 1 || seed % 8 == 6 ? drawn.bySubject() : drawn;
     World before = all.where(_ -> random.nextInt(8) > 0);
     World now = all.where(quad -> !before.quads().contains(quad) || random.nextInt(8) > 0);
     // One shard in all runs whole queries, and others have the gateway join.

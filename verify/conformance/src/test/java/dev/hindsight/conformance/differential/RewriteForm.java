@@ -161,6 +161,24 @@ enum RewriteForm {
       "SELECT * %from { ?a :p2 ?v ; %link+ ?b FILTER(?v = 'a' || ?b = %node || ?a = %node) }",
       "SELECT ?a ?d %from { %where FILTER(STR(%bound) IN (%text, %text, %node, 'a')) }",
       "SELECT ?a ?k %from { %join BIND(STR(%var) AS ?k) FILTER(?k = %text) }"),
+  SPLIT_STARS(
+      Set.of(Shortcut.WHOLE_STAR, Shortcut.SHARED_SUBJECTS),
+      "SELECT ?b ?v %from { ?a %link ?b ; :p2 ?v FILTER(?v > 1) }",
+      "SELECT ?b ?c %from { ?a %link ?b ; %link ?c } ORDER BY DESC(?c) ?b %limit",
+      "SELECT ?b (COUNT(*) AS ?n) (MIN(?c) AS ?m) %from { ?a %link ?b ; %link ?c } GROUP BY ?b",
+      "SELECT ?b (COUNT(*) AS ?n) %from { ?a %link ?b } GROUP BY ?b",
+      "SELECT ?b (%counting AS ?n) %from { ?a %link ?b ; %link ?c ; %link ?d ; :p2 ?v } GROUP BY ?b",
+      "SELECT ?d ?v %from { ?d %edge ?b . ?a %link ?b OPTIONAL { ?a :p2 ?v } FILTER %exists { ?a %link %node } }",
+      "SELECT ?b %from { ?a %link ?b { ?a %link ?c } UNION { ?a %link ?c } }",
+      "SELECT ?b ?c %from { ?d %edge ?a . ?a %link ?b ; %link ?c }",
+      "SELECT ?d %from { ?d %link ?b FILTER %exists { ?a %link ?b ; %link ?c ; :p2 ?v } }",
+      "SELECT ?g ?b ?c %from { GRAPH ?g { ?a %link ?b } ?a %link ?c }"),
+
+  PRODUCTS(
+      Set.of(Shortcut.PRODUCT_AVOIDED),
+      "SELECT * %from { %node %edge ?a . %chain ?d %edge %node } ORDER BY ?a ?b ?c ?d %limit",
+      "SELECT * %from { %node %edge ?a . %node %edge ?b . %node %edge ?c . ?a %edge ?b . ?b %edge ?c . ?c %edge ?d } ORDER BY ?a ?b ?c ?d",
+      "SELECT ?a ?c ?e %from { %node %edge ?a . %chain ?d %edge ?e FILTER(STR(?a) < STR(?e) && ?b != ?d) } ORDER BY ?a ?c ?e %limit"),
 
   GRAPHS(
       Set.of(Shortcut.ZIPPED_BRANCHES, Shortcut.MERGED_ROWS),

@@ -197,6 +197,26 @@ record World(List<Quad> quads, List<Term> literals) {
     return new World(List.copyOf(quads), literals);
   }
 
+  /**
+   * This world with each subject's triples in one graph, but for some of the first two subjects.
+   */
+  World bySubject() {
+    List<Term> subjects = quads.stream().map(Quad::subject).distinct().toList();
+    return new World(
+        quads.stream()
+            .map(
+                quad -> {
+                  int place = subjects.indexOf(quad.subject());
+                  return place < 2
+                      ? quad
+                      : new Quad(
+                          quad.subject(), quad.predicate(), quad.object(), graph(place % GRAPHS));
+                })
+            .distinct()
+            .toList(),
+        literals);
+  }
+
   /** The same world with only the quads that pass a test. */
   World where(Predicate<Quad> test) {
     return new World(quads.stream().filter(test).toList(), literals);

@@ -1,4 +1,4 @@
-package dev.hindsight.query.prune;
+package dev.hindsight.operators;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -10,51 +10,66 @@ import java.util.Arrays;
  * A Bloom filter of term hashes that one thread can add to while others read. A key sets five bits
  * in each of two neighbouring words, so a look-up touches memory once.
  */
-final class KeyFilter {
+public final class KeyFilter {
   /**
    * About one absent key in 2,000 passes. A request carries many keys, and any one lets it through.
    */
   static final int BITS_PER_KEY = 24;
 
-  static final int MAX_WORDS = 1 << 22;
+  public static final int MAX_WORDS = 1 << 22;
 
   private static final VarHandle WORD = MethodHandles.arrayElementVarHandle(long[].class);
 
   private final long[] words;
 
-  KeyFilter(int wordCount) {
+  public KeyFilter(int wordCount) {
     words = new long[wordCount];
   }
 
-  static int wordsFor(long keys) {
-    return (int) Math.min(Integer.MAX_VALUE - 1, 2 * (8 + keys * BITS_PER_KEY / (2 * Long.SIZE)));
+  public static int wordsFor(long keys) {
+    return wordsFor(keys, BITS_PER_KEY);
   }
 
-  int words() {
+  public static int wordsFor(long keys, int bitsPerKey) {
+    return (int) Math.min(Integer.MAX_VALUE - 1, 2 * (8 + keys * bitsPerKey / (2 * Long.SIZE)));
+  }
+
+  /** Reads what {@link #toBytes} wrote. */
+  static KeyFilter fromBytes(byte[] bytes) {
+    if (bytes.length == 0 || bytes.length % (2 * Long.BYTES) != 0) {
+      throw Decoder.malformed("a key filter's size");
+    }
+    KeyFilter filter = new KeyFilter(bytes.length / Long.BYTES);
+    Decoder in = new Decoder(bytes);
+    Arrays.setAll(filter.words, _ -> in.fixed());
+    return filter;
+  }
+
+  public int words() {
     return words.length;
   }
 
-  void add(long hash) {
+  public void add(long hash) {
     int at = pair(hash);
     long bits = hash * 0x9E3779B97F4A7C15L;
     set(at, mask(bits >>> 4));
     set(at + 1, mask(bits >>> 34));
   }
 
-  boolean mayHold(long hash) {
+  public boolean mayHold(long hash) {
     int at = pair(hash);
     long bits = hash * 0x9E3779B97F4A7C15L;
     return ((mask(bits >>> 4) & ~words[at]) | (mask(bits >>> 34) & ~words[at + 1])) == 0;
   }
 
-  byte[] toBytes() {
+  public byte[] toBytes() {
     Encoder out = new Encoder(Long.BYTES * words.length);
     Arrays.stream(words).forEach(out::fixed);
     return out.array();
   }
 
   /** Adds the keys of a filter of the same size. */
-  void addAll(byte[] other) {
+  public void addAll(byte[] other) {
     Decoder in = new Decoder(other);
     for (int at = 0; at < words.length; at++) {
       set(at, in.fixed());
