@@ -103,7 +103,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, streams, rollbacks, standby, splits; or all.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all.")
   private @Nullable List<String> features;
 
   @Option(

@@ -60,10 +60,21 @@ record Features(History history, Verdict verdict) {
                   .filter(backup -> backup.kind() == kind && backup.exchange().succeeded()));
         }
       }
+      case STARS ->
+          verdict.expect(
+              Promise.EXERCISED,
+              history.copies().wholeStars() >= LEAST_REQUESTS || !mayHaveStars(),
+              () -> "only %d runs sent a star whole".formatted(history.copies().wholeStars()));
       case SPLITS -> need(1, "splits", history.splits().stream());
       case UPGRADE ->
           need(1, "upgrades", history.episodes().stream().filter(Episode::raisesTheLevel));
     }
+  }
+
+  /** They need two stores, and a level that an upgraded cluster reaches only at its end. */
+  private boolean mayHaveStars() {
+    return history.setting().firstStores().size() > 1
+        && !history.setting().features().contains(Feature.UPGRADE);
   }
 
   /** Empty ones show little. A route counts only if the run's layout is meant to have it. */

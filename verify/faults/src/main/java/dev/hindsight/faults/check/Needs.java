@@ -20,7 +20,7 @@ record Needs(boolean write, List<String> stores) {
           case ROLL -> List.of(homes.store(0));
           case GRAPH, GRAPH_GET -> List.of(homes.store((int) view.key()));
           case MEMO -> storesOfMemo(view.key(), history);
-          case FORK, RARE_FORK, NARROW_FORK, TAGS -> List.of(homes.store(0), homes.store(1));
+          case FORK, RARE_FORK, NARROW_FORK, TAGS, CASES -> List.of(homes.store(0), homes.store(1));
           case BALLAST, BALANCES, CELL -> history.stores();
           // These name no predicate, so any store may have a match.
           case ENTRY, HOMES -> history.allStores();

@@ -8,9 +8,11 @@ import java.util.Set;
  * What the gateways showed of their serving copies.
  *
  * @param rebuilds how often a running gateway was seen to replace its copy
+ * @param wholeStars how many runs they were seen to send a star whole to several stores
  * @param unread the gateways that never finished their last read of everything
  */
-public record Copies(long rebuilds, List<Size> sizes, List<Pause> pauses, List<Integer> unread) {
+public record Copies(
+    long rebuilds, long wholeStars, List<Size> sizes, List<Pause> pauses, List<Integer> unread) {
   /** A copy's memory, and its limit, at one time. */
   public record Size(int gateway, long micros, long bytes, long limitBytes) {}
 

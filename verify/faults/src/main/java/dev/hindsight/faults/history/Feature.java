@@ -13,6 +13,8 @@ public enum Feature {
   /** The change stream of a token for some stores. */
   STREAMS,
   ROLLBACKS,
+  /** Stars that travel whole to several stores. */
+  STARS,
   /** A growing backup, a standby that follows it, its promotion, and a restore to a time. */
   STANDBY,
   /** Automatic ones. */

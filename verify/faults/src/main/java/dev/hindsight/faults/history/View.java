@@ -54,6 +54,8 @@ public record View(Shape shape, long key, int hidden) {
     NARROW_FORK,
     /** The number of tags on a bunch of items, most of which the second store only repeats. */
     TAGS,
+    /** The number of stamps on a batch of records that two stores divide: a star. */
+    CASES,
     /** The names on the roll: so many rows from one shard that a gateway's notes go to a file. */
     ROLL,
     /** A predicate that nobody writes, so that no store is asked. */

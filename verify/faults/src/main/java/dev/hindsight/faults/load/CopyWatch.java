@@ -18,10 +18,13 @@ import java.util.stream.Collectors;
 
 /** Notes what gateways say of their serving copies. */
 public final class CopyWatch {
-  private static final Pattern METRIC = Pattern.compile("(?m)^hindsight_copy_(\\w+) (\\S+)");
+  private static final Pattern METRIC =
+      Pattern.compile("(?m)^hindsight_(?:copy|work)_(\\w+) (\\S+)");
 
   private final Gateways gateways;
   private final Map<Integer, Long> builds = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> starRuns = new ConcurrentHashMap<>();
+  private final AtomicLong wholeStars = new AtomicLong();
   private final AtomicLong rebuilds = new AtomicLong();
   private final Collection<Copies.Size> sizes = new ConcurrentLinkedQueue<>();
   private final Collection<Copies.Pause> pauses = new ConcurrentLinkedQueue<>();
@@ -41,6 +44,9 @@ public final class CopyWatch {
       long now = Math.max(1, metrics.getOrDefault("builds_total", 0L));
       Long before = builds.put(gateway, now);
       rebuilds.addAndGet(Math.max(0, now - (before == null ? now : before)));
+      long stars = metrics.getOrDefault("whole_star_runs_total", 0L);
+      Long earlier = starRuns.put(gateway, stars);
+      wholeStars.addAndGet(Math.max(0, stars - (earlier == null ? 0 : earlier)));
       sizes.add(
           new Copies.Size(
               gateway,
@@ -83,6 +89,7 @@ public final class CopyWatch {
   }
 
   Copies finish(List<Integer> unread) {
-    return new Copies(rebuilds.get(), List.copyOf(sizes), List.copyOf(pauses), unread);
+    return new Copies(
+        rebuilds.get(), wholeStars.get(), List.copyOf(sizes), List.copyOf(pauses), unread);
   }
 }

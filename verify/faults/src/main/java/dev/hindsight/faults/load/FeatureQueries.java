@@ -15,10 +15,13 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 
-/** Asks for searches, grouped and ranked aggregates, and past versions. */
+/** Asks for searches, grouped and ranked aggregates, stars, and past versions. */
 final class FeatureQueries {
   /** With a request's deadline, that stays within the minute for which a version is kept. */
   private static final long OLDEST_MICROS = 45_000_000;
+
+  /** A gateway proves a star after about ten reads. */
+  private static final double STAR_READS_PER_SECOND = 4;
 
   private final Gateways gateways;
   private final Recorder recorder;
@@ -57,6 +60,9 @@ final class FeatureQueries {
       streams.reads(
           rate, random -> () -> rank(new View(Shape.RANKING, random.nextInt(Entries.RANKINGS))));
     }
+    if (features.contains(Feature.STARS)) {
+      streams.reads(STAR_READS_PER_SECOND, random -> ask(questions.caseView(random), Mode.STORES));
+    }
     if (features.contains(Feature.VERSIONS)) {
       streams.reads(2 * rate, random -> () -> askOfThePast(anyView(features, random), random));
     }
@@ -71,13 +77,19 @@ final class FeatureQueries {
     if (draw == 0 && features.contains(Feature.SEARCH)) {
       return questions.search(random);
     }
+    if (draw == 2 && features.contains(Feature.STARS)) {
+      return questions.caseView(random);
+    }
     return draw == 1 && features.contains(Feature.GROUPS) ? groups(random) : questions.view(random);
+  }
+
+  private Callable<?> ask(View view, Mode mode) {
+    return () -> recorder.read(gateways.choose(), view, mode);
   }
 
   private Callable<?> withAnyRights(View view, Mode mode, SplittableRandom random) {
     int hidden = random.nextBoolean() ? 0 : masks.get(random.nextInt(masks.size()));
-    return () ->
-        hidden == 0 ? recorder.read(gateways.choose(), view, mode) : rights.ask(view, hidden, mode);
+    return hidden == 0 ? ask(view, mode) : () -> rights.ask(view, hidden, mode);
   }
 
   private Read rank(View view) throws InterruptedException {

@@ -5,6 +5,7 @@ import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
+import dev.hindsight.faults.model.Cases;
 import dev.hindsight.faults.model.Entries;
 import dev.hindsight.faults.model.Tags;
 import java.util.List;
@@ -93,6 +94,10 @@ final class Questions {
     Change.Retag latest = latestRetag;
     List<Integer> items = List.of(latest.gaining(), latest.losing(), random.nextInt(Tags.ITEMS));
     return Tags.viewOf(items.get(Math.min(2, random.nextInt(4))));
+  }
+
+  View caseView(SplittableRandom random) {
+    return Cases.viewOf(random.nextBoolean() ? latestRetag.gaining() : random.nextInt(Cases.COUNT));
   }
 
   static Mode anyMode(SplittableRandom random) {

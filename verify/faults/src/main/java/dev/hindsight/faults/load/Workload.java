@@ -215,6 +215,7 @@ public final class Workload implements AutoCloseable {
         readsPerSecond / 20, random -> ask(questions.entryView(random), uncached(random, true)));
     streams.reads(readsPerSecond / 8, random -> fork(Shape.FORK, random, true));
     streams.reads(1, random -> fork(Shape.RARE_FORK, random, true));
+    streams.reads(readsPerSecond / 20, random -> ask(questions.caseView(random), Mode.STORES));
   }
 
   private Callable<?> askWithSomeRights(List<Integer> masks, SplittableRandom random) {

@@ -41,6 +41,9 @@ public final class Effects {
         for (int item = 0; item < Tags.ITEMS; item++) {
           effects.add(Tags.viewOf(item), Digest.ofNumber(Tags.AT_FIRST));
         }
+        for (int number = 0; number < Cases.COUNT; number++) {
+          effects.add(Cases.viewOf(number), Digest.ofNumber(1));
+        }
       }
       case Change.LoadNarrowForks _ -> {
         for (int key = 0; key < Forks.NARROW.keys(); key++) {
@@ -49,7 +52,10 @@ public final class Effects {
         }
       }
       case Change.LoadRoll(int part) -> effects.add(View.ROLL, Roll.rows(part));
-      case Change.Retag(int gaining, _) -> effects.add(Tags.viewOf(gaining), Digest.ofNumber(1));
+      case Change.Retag(int gaining, _) -> {
+        effects.add(Tags.viewOf(gaining), Digest.ofNumber(1));
+        effects.add(Cases.viewOf(gaining), Digest.ofNumber(1));
+      }
       case Change.Swap(Range added, Range removed) -> {
         effects.entries(added, 1);
         effects.entries(removed, -1);
@@ -127,7 +133,7 @@ public final class Effects {
           SEARCH,
           RANKING ->
           Digest.ofRow(row);
-      case COUNT, COUNT_EXISTS, PANEL, UNCITED, CELL, FORK, RARE_FORK, NARROW_FORK, TAGS ->
+      case COUNT, COUNT_EXISTS, PANEL, UNCITED, CELL, FORK, RARE_FORK, NARROW_FORK, TAGS, CASES ->
           Digest.ofNumber(Long.parseLong(row));
       case GRAPH, GRAPH_GET -> Graphs.ofRow(row);
       case GROUPS -> {

@@ -106,6 +106,7 @@ public final class Requests {
       case CELL ->
           expand(key < Entries.FIRST_GROUP ? "SELECT ?a {" + value(key, "?a") + "}" : size(key));
       case TAGS -> expand(Tags.query(key));
+      case CASES -> expand(Cases.query(key));
       case GRAPH -> expand("SELECT ?s ?p ?o {GRAPH <~graph/%d> {?s ?p ?o}}".formatted(key));
       case GRAPH_GET -> "";
       case NOTHING -> expand("SELECT ?s {?s <~nothing> ?o}");
@@ -170,7 +171,11 @@ public final class Requests {
               "DELETE DATA %s; INSERT DATA %s"
                   .formatted(
                       block(List.of(quad(0, Tags.repeated(losing)))),
-                      block(List.of(quad(1, Tags.tag(gaining, "<~write/" + id + ">")), receipt)));
+                      block(
+                          List.of(
+                              quad(1, Tags.tag(gaining, "<~write/" + id + ">")),
+                              quad(1, Cases.stamp(gaining, id)),
+                              receipt)));
           case Change.Ballast(long added, long removed, int length) ->
               "DELETE DATA %s; INSERT DATA %s"
                   .formatted(
@@ -263,6 +268,10 @@ public final class Requests {
     for (int item = 0; item < Tags.ITEMS; item++) {
       Tags.inFirstStore(item).forEach(triple -> quads.add(quad(0, triple)));
       quads.add(quad(1, Tags.repeated(item)));
+    }
+    for (int number = 0; number < Cases.COUNT; number++) {
+      int home = Cases.home(number);
+      Cases.triples(number).forEach(triple -> quads.add(quad(home, triple)));
     }
     return quads;
   }

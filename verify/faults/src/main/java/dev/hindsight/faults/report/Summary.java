@@ -36,6 +36,8 @@ public final class Summary {
     text.append(routes(history.reads().stream().filter(read -> read.view().hidden() != 0)));
     text.append("\nServing copies replaced by running gateways: ")
         .append(history.copies().rebuilds());
+    text.append("\nRuns that sent a star whole to several stores: ")
+        .append(history.copies().wholeStars());
     text.append("\nWrite attempts: ").append(outcomes(history.attempts()));
     text.append("\nReplays of changes: ")
         .append(outcomes(history.replays().stream().map(ChangeReplay::exchange)));

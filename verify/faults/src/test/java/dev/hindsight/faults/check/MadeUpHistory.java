@@ -123,7 +123,7 @@ abstract class MadeUpHistory {
             tokenRequests,
             ruleRequests,
             cancellations,
-            new Copies(0, sizes, pauses, unread),
+            new Copies(0, 0, sizes, pauses, unread),
             splits,
             true,
             episodes,
