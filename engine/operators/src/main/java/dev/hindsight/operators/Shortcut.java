@@ -26,6 +26,9 @@ public enum Shortcut {
   /** Such a star was joined at the gateway for the subjects that stores share. */
   SHARED_SUBJECTS,
 
+  /** A store sent equal rows once, with their number. */
+  COUNTED_PAGES,
+
   /** Another plan gave the answer when rows had begun to multiply in the gateway. */
   PRODUCT_AVOIDED,
   /** Rows that differed only in the start of a path were walked for as one. */

@@ -337,15 +337,27 @@ public final class PlanBuilder {
       return stars.plan(block, part, site, demand, reduction);
     }
     asksStores = true;
-    Leaves.Dispatch dispatch = dispatch(block, part, first.method(), site, demand, reduction);
+    CountedPages pages =
+        mode == Mode.FRAGMENTS
+                && reduction == null
+                && first.method() == Choices.Method.BIND
+                && choices.merges(block.id())
+                && !overlaps(site, demand)
+            ? CountedPages.of(this, sources, block, part, demand, choices.blindRows())
+            : null;
+    Leaves.Dispatch dispatch =
+        dispatch(block, part, first.method(), site, demand, reduction, pages);
     if (item.operation() instanceof Pattern
         && first.method() != Choices.Method.BIND
         && mode == Mode.FRAGMENTS) {
       return new Plan.External(
           leaves.listsOrChecks(
-              dispatch, dispatch(block, part, Choices.Method.BIND, site, demand, null)));
+              dispatch, dispatch(block, part, Choices.Method.BIND, site, demand, null, null)));
     }
     Plan sent = new Plan.External(leaves.remote(dispatch));
+    if (pages != null) {
+      return pages.atGateway(sent);
+    }
     return reduction != null && overlaps(site, demand)
         ? new Plan.Distinct(sent, dispatch.fragment().outputs())
         : sent;
@@ -362,7 +374,8 @@ public final class PlanBuilder {
       Choices.Method method,
       Site site,
       RowDemand demand,
-      @Nullable Reduction reduction) {
+      @Nullable Reduction reduction,
+      @Nullable CountedPages pages) {
     Item item = block.items().get(part.moves().getFirst().position());
     Slots keys = Optimizer.keys(item, method, part.before().possible());
     Slots settled = keys.and(part.before().certain());
@@ -380,7 +393,10 @@ public final class PlanBuilder {
     counted.clear();
     expectedBytes = 0;
     Slots tested = site.subjects().needFilter() ? Slots.of(site.subject()) : Slots.NONE;
-    RowDemand wanted = RowDemand.all(outputs.plus(tested), demand.distinct());
+    RowDemand wanted =
+        pages != null
+            ? pages.demand(outputs.plus(tested))
+            : RowDemand.all(outputs.plus(tested), demand.distinct());
     // The gateway counts a lone step's rows, unless they are reduced before they reach it.
     Plan plan =
         inner.size() == 1 && (reduction == null || counting == Counting.FOR_HISTORY)
@@ -408,6 +424,10 @@ public final class PlanBuilder {
       // A shard cannot be asked later whether a row is among its first, so repeats are dropped
       // below.
       distinct = overlaps || demand.distinct();
+    }
+    if (pages != null) {
+      plan = pages.inShard(plan, outputs, slots);
+      outputs = outputs.with(pages.weightSlot());
     }
     Fragment fragment =
         new Fragment(

@@ -162,7 +162,7 @@ enum RewriteForm {
       "SELECT ?a ?d %from { %where FILTER(STR(%bound) IN (%text, %text, %node, 'a')) }",
       "SELECT ?a ?k %from { %join BIND(STR(%var) AS ?k) FILTER(?k = %text) }"),
   SPLIT_STARS(
-      Set.of(Shortcut.WHOLE_STAR, Shortcut.SHARED_SUBJECTS),
+      Set.of(Shortcut.WHOLE_STAR, Shortcut.SHARED_SUBJECTS, Shortcut.COUNTED_PAGES),
       "SELECT ?b ?v %from { ?a %link ?b ; :p2 ?v FILTER(?v > 1) }",
       "SELECT ?b ?c %from { ?a %link ?b ; %link ?c } ORDER BY DESC(?c) ?b %limit",
       "SELECT ?b (COUNT(*) AS ?n) (MIN(?c) AS ?m) %from { ?a %link ?b ; %link ?c } GROUP BY ?b",
@@ -172,6 +172,8 @@ enum RewriteForm {
       "SELECT ?b %from { ?a %link ?b { ?a %link ?c } UNION { ?a %link ?c } }",
       "SELECT ?b ?c %from { ?d %edge ?a . ?a %link ?b ; %link ?c }",
       "SELECT ?d %from { ?d %link ?b FILTER %exists { ?a %link ?b ; %link ?c ; :p2 ?v } }",
+      "SELECT ?d (%counting AS ?n) %from { ?d %edge ?b . ?a %link ?b ; %link ?c ; :p2 ?v } GROUP BY ?d",
+      "SELECT ?d (SUM(?v) AS ?n) %from { ?d %edge ?b . ?a %link ?b ; :p2 ?v } GROUP BY ?d",
       "SELECT ?g ?b ?c %from { GRAPH ?g { ?a %link ?b } ?a %link ?c }"),
 
   PRODUCTS(
