@@ -61,7 +61,16 @@ These are the first 42 s of the test's load, on four cores with 14 busy processe
 
 Shutting out light queries at three eighths of the `timeout` refused up to 177 of 960 look-ups beside late scans, in a traced build. So it now waits for half, and needs light work to take a third of the loop. That refused none in three runs.
 
-With a tenth of a core for each loop, a search alone takes 3.5 s, and some were still refused late before the last rules. That was not run again.
+The whole test then still failed beside another fault test and 12 busy processes, with three late 429s in one burst. Two were of a panel that a view mostly answers, so its shape did not seem heavy. In virtual time, such a shape gave 8 late requests at 12% of a core. These four changes together gave none:
+
+- On a starved loop, a slow shape that has had heavy runs takes a heavy query's permit at once, and keeps its priority. This replaced the rule that a suspect shape gets no try.
+- Work that is late on a replica counts, though it never queued on the gateway.
+- A loop counts as starved for 3 s after its last slow fiber, and not for 0.5 s.
+- No query is given up on an estimate while it waits for its promised work.
+
+Judging a lone query of unknown cost by the starved loop's speed was wrong. It was refused each time, so its cost was never learnt, and only 21% of searches were answered at 40% of a core, against 67%.
+
+On a whole core that is five times slower, that panel needs 2.25 s, and 16 requests in 40 minutes still end late. With a tenth of a core for each loop, a search alone takes 3.5 s, and some were still refused late before the last rules. That was not run again.
 
 ## Not chosen
 

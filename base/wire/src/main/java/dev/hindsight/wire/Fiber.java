@@ -202,19 +202,19 @@ public final class Fiber extends Continuation {
 
   /** Keeps the counts of late fibers that ration its client. */
   private void countIfLate(RunQueue queue, long now) {
+    boolean slow = earnedLevel() >= RunQueue.SLOW;
+    boolean hasQueued = queuedNanos > LoopBacklog.TELLING_WAIT_NANOS;
+    // One whose work is done elsewhere queues there, where this loop cannot see it.
     boolean late =
-        queuedNanos > LoopBacklog.TELLING_WAIT_NANOS
+        (hasQueued || (slow && elsewhereNanos > 0))
             && !isDone()
             && pace.isLate(usedNanos + elsewhereNanos, now);
-    if (!late) {
-      countIn(null, null, now);
-    } else if (earnedLevel() < RunQueue.SLOW) {
-      countIn(share.rationOfAll, null, now);
-    } else {
-      boolean needsAllTheLoop = pace.isAtRisk(now) && queue.isShortOfCore(now);
-      countIn(
-          needsAllTheLoop ? share.rationOfAll : share.rationOfSlow, share.account.lateWork, now);
+    Lateness ration = null;
+    if (late && hasQueued) {
+      boolean needsAllTheLoop = !slow || (pace.isAtRisk(now) && queue.isShortOfCore(now));
+      ration = needsAllTheLoop ? share.rationOfAll : share.rationOfSlow;
     }
+    countIn(ration, late && slow ? share.account.lateWork : null, now);
   }
 
   private void countIn(@Nullable Lateness ration, @Nullable LateWork work, long now) {

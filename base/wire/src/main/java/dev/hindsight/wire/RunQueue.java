@@ -75,6 +75,9 @@ public final class RunQueue {
 
   private static final long REMEMBERED_NANOS = 10 * WINDOW_NANOS;
 
+  /** Only slow fibers show that a loop is starved, so the sign must last until the next comes. */
+  private static final long STARVED_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Long fibers leave light ones so many times what those take of the loop itself. */
   private static final double HEADROOM = 6;
 
@@ -226,7 +229,7 @@ public final class RunQueue {
 
   /** Whether the loop has lately had a core for less than half of the time that it wanted one. */
   public boolean isShortOfCore(long now) {
-    return coreShare(now) < 0.5;
+    return coreShare < 0.5 && now - meteredNanos < STARVED_NANOS;
   }
 
   /** The one that a fiber counts in, unless it is long. */
@@ -241,12 +244,11 @@ public final class RunQueue {
   }
 
   /**
-   * The part of a core that admission may count on for long fibers. That is less than {@link
-   * #longShare} on a starved loop, where overdue fibers of other nodes take their part too.
+   * The part of a core that admission may count on for long fibers. On a starved loop they live on
+   * their {@link Pace}, and share that time with the overdue fibers of other nodes.
    */
   public double safeLongShare(long now) {
-    double ofCore = coreShare(now);
-    return isShortOfCore(now) ? Math.min(longShare(now), ofCore / 4) : longShare(now);
+    return isShortOfCore(now) ? coreShare / 4 : longShare(now);
   }
 
   private double coreShare(long now) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Time;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -81,6 +82,39 @@ class LateWorkTest {
   @Test
   void lateWorkForOtherNodesCounts() {
     assertTrue(holdsAfter(2 * SECOND, STARVED, queue -> queue.shareOf(7), this::isStarved));
+  }
+
+  /** The fiber never queues here, and has a page from a starved replica every 0.4 s. */
+  @Test
+  void workThatIsLateOnAReplicaCounts() {
+    Supplier<Boolean> reader =
+        () -> {
+          Fiber.join(share);
+          Fiber.endWithin(10 * SECOND);
+          for (int page = 0; page < 4; page++) {
+            loop.stall(20 * MILLI);
+            Fiber.charge(10 * MILLI);
+            Fiber.sleepNanos(400 * MILLI);
+          }
+          return isStarved(RunQueue.of(loop), Time.nanos());
+        };
+    assertTrue(Fiber.start(loop, reader).join());
+  }
+
+  @Test
+  void aLoopIsStillTakenForStarvedWhenTheNextSlowFiberComes() {
+    holdsAfter(2 * SECOND, STARVED, _ -> share, this::isStarved);
+    assertTrue(isShortOfCoreAfter(2 * SECOND));
+    assertFalse(isShortOfCoreAfter(2 * SECOND));
+  }
+
+  private boolean isShortOfCoreAfter(long nanos) {
+    Callable<Boolean> look =
+        () -> {
+          loop.stall(nanos);
+          return RunQueue.of(loop).isShortOfCore(Time.nanos());
+        };
+    return loop.submit(look).syncUninterruptibly().getNow();
   }
 
   @Test

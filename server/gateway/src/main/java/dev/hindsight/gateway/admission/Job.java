@@ -95,11 +95,12 @@ public abstract class Job implements Congestion, AutoCloseable {
     allowedNanos = leftNanos;
     queueClock = Fiber.queueClock();
     Fiber.join(shareOf(as));
-    shareOf(as).admitted(Time.nanos());
+    long now = Time.nanos();
+    shareOf(as).admitted(now);
     Fiber.endWithin(leftNanos);
     clientQueues.client().requests.increment();
     kind = as;
-    resources.count(as, false, 1);
+    resources.entered(as, now);
     placed.run();
     // A query that is likely to be refused if it is slow must be weighed while it is young.
     if (!isRationed()) {

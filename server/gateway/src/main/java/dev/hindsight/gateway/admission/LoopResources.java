@@ -55,6 +55,9 @@ final class LoopResources {
 
   private int inHand;
 
+  /** When a request last came while another was in hand. */
+  private long overlapNanos = Time.nanos() - 2 * SECOND;
+
   LoopResources(EventExecutor loop, Clients clients) {
     this.loop = loop;
     this.clients = clients;
@@ -122,6 +125,12 @@ final class LoopResources {
         of.count(), of.nanos(now), of.aheadOf(share), of.waitNanos(share, now), delayNanos);
   }
 
+  /** Counts a request that has been let in. */
+  void entered(Admission.Kind kind, long now) {
+    overlapNanos = inHand > 0 ? now : overlapNanos;
+    count(kind, false, 1);
+  }
+
   void count(Admission.Kind kind, boolean waiting, int more) {
     int at = 2 * kind.ordinal() + (waiting ? 1 : 0);
     inHand += more;
@@ -134,6 +143,22 @@ final class LoopResources {
    */
   boolean hasOneInHand() {
     return inHand == 1;
+  }
+
+  /**
+   * The part of a core that a heavy newcomer may count on. A lone one has it all, but a starved
+   * loop bets on that only if requests have lately come one at a time, or to learn what a shape
+   * needs.
+   */
+  double heavySpeed(boolean isKnown) {
+    RunQueue queue = RunQueue.of(loop);
+    long now = Time.nanos();
+    if (!hasOneInHand()) {
+      return queue.safeLongShare(now);
+    }
+    return isKnown && queue.isShortOfCore(now) && now - overlapNanos < SECOND
+        ? 2 * queue.safeLongShare(now)
+        : 1;
   }
 
   int counted(Admission.Kind kind, boolean waiting) {

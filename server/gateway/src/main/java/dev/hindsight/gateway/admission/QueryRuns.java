@@ -5,6 +5,7 @@ import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Permits.Permit;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.Pace;
 import dev.hindsight.wire.RunQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +50,24 @@ public final class QueryRuns {
     timing = own;
     reportedNanos = 0;
     resumePace();
-    if (RunQueue.of(resources.loop).isShortOfCore(Time.nanos())) {
-      own.meter.skipTry();
-    }
     if (own.meter.isSlow() || (!own.meter.isKnownQuick() && job.isRationed())) {
       job.judgeAsSlow();
     }
-    return own.meter.isHeavy() && heavy == null && becomeHeavy(own, true);
+    if (heavy != null) {
+      return false;
+    }
+    if (own.meter.isHeavy()) {
+      return becomeHeavy(own, true);
+    }
+    // On a starved loop it would be too old to refuse by the time that it proved heavy.
+    if (own.meter.mayProveHeavy() && isStarved()) {
+      takePermit(own, false);
+    }
+    return false;
+  }
+
+  private boolean isStarved() {
+    return RunQueue.of(resources.loop).isShortOfCore(Time.nanos());
   }
 
   /** Ends the timing of the latest query. One that it ran inside of is timed on. */
@@ -91,7 +103,7 @@ public final class QueryRuns {
     if (Fiber.chargedNanos() > NEARLY_SLOW_NANOS) {
       job.judgeAsSlow();
     }
-    if (own.meter.provesHeavy(usedNanos) && heavy == null) {
+    if (own.meter.provesHeavy(usedNanos) && (heavy == null || !Fiber.isLong())) {
       becomeHeavy(own, false);
       return true;
     }
@@ -125,7 +137,10 @@ public final class QueryRuns {
     double speed = heavySpeed();
     permit.report(usedNanos, meter.leftNanos(usedNanos), speed);
     long leftNanos = job.leftNanos();
+    // The earliest deadline goes first there, so the pace so far says little of the rest.
+    boolean awaitsItsTurn = usedNanos < Pace.guessedNanos(job.allowedNanos()) && isStarved();
     if (!job.isAnswering()
+        && !awaitsItsTurn
         && job.isHeldUp()
         && LoadShedder.isHopeless(
             meter.leastTimeNanos(permit, usedNanos, speed),
@@ -144,16 +159,26 @@ public final class QueryRuns {
     return Math.min(job.cores(), RunQueue.of(resources.loop).longShare(Time.nanos()));
   }
 
-  /**
-   * In the middle of a run it may hold what the holders of the permits wait for, so it does not
-   * wait.
-   */
   private boolean becomeHeavy(Timing own, boolean mayWait) {
+    boolean queued = heavy == null && takePermit(own, mayWait);
+    job.countAsHeavy();
+    if (queued) {
+      // It would be overdue at once, and go before those that are nearer their deadlines.
+      Fiber.endWithin(job.leftNanos());
+    }
+    Fiber.promise(own.beforeNanos + own.meter.promisedNanos(job.allowedNanos()));
+    Fiber.becomeLong();
+    return queued;
+  }
+
+  /**
+   * Takes a heavy query's permit or is refused, and says whether it had to wait. In the middle of a
+   * run it may hold what the holders of the permits wait for, so it must not wait.
+   */
+  private boolean takePermit(Timing own, boolean mayWait) {
     long workNanos = own.meter.leftNanos(own.usedNanos());
     long leftNanos = job.leftNanos();
-    double ofCore =
-        resources.hasOneInHand() ? 1 : RunQueue.of(resources.loop).safeLongShare(Time.nanos());
-    double speed = Math.min(job.cores(), ofCore);
+    double speed = Math.min(job.cores(), resources.heavySpeed(own.meter.isKnown()));
     Permit permit;
     try {
       permit =
@@ -171,15 +196,11 @@ public final class QueryRuns {
       permit.abandon();
       permit = resources.heavy.overdraw(client, workNanos);
     }
-    job.countAsHeavy();
     boolean queues = !permit.granted().isDone();
-    heavy = job.awaited(permit);
     if (queues) {
-      // It would be overdue at once, and go before those that are nearer their deadlines.
-      Fiber.endWithin(job.leftNanos());
+      job.countAsHeavy();
     }
-    Fiber.promise(own.beforeNanos + own.meter.promisedNanos(job.allowedNanos()));
-    Fiber.becomeLong();
+    heavy = job.awaited(permit);
     return queues;
   }
 

@@ -83,9 +83,9 @@ final class ShapeCosts {
       return heavy;
     }
 
-    /** Makes a suspect query heavy at once, since after a try it would be too old to refuse. */
-    void skipTry() {
-      heavy |= !knownQuick && isSuspect();
+    /** Whether its shape is slow, and has had heavy runs. */
+    boolean mayProveHeavy() {
+      return !knownQuick && (isSuspect() || isKnown());
     }
 
     boolean isKnownQuick() {
@@ -121,7 +121,7 @@ final class ShapeCosts {
       return (isKnown() || speed < 0.5) && 2 * leftNanos(usedNanos) < timeLeftNanos;
     }
 
-    private boolean isKnown() {
+    boolean isKnown() {
       return cost().heavyNanos > 0;
     }
 

@@ -10,12 +10,16 @@ import dev.hindsight.gateway.admission.Admission.Kind;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.VirtualLoop;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One client sends a mix of queries to a new loop, in virtual time. The loop's core may be slow,
@@ -26,12 +30,15 @@ class StarvedLoopTest {
   private static final long SECOND = 1000 * MILLI;
   private static final long TIMEOUT = 10 * SECOND;
   private static final long DURATION = 60 * SECOND;
+  private static final int VIEW_STEPS = 8;
   private static final int SEEDS = 40;
 
   /** A kind of query, with its CPU time on a usual core, and the steps that it takes that in. */
   private enum Shape {
     LOOK_UP(10, 2 * MILLI, 4),
     PANEL(0.5, 60 * MILLI, 120),
+    /** Its view mostly answers it. Its mean cost is slow, and not heavy. */
+    VIEWED(1, 450 * MILLI, 300),
     SEARCH(0.3, 350 * MILLI, 50);
 
     final double perSecond;
@@ -73,7 +80,7 @@ class StarvedLoopTest {
       this.arrivalNanos = arrivalNanos;
     }
 
-    Outcome answer() {
+    Outcome answer(boolean fromView) {
       boolean answered = false;
       try {
         enter(Kind.LIGHT, () -> {});
@@ -86,7 +93,7 @@ class StarvedLoopTest {
         if (early) {
           awaitSnapshot();
         }
-        for (int step = 0; step < shape.steps; step++) {
+        for (int step = 0; step < (fromView ? VIEW_STEPS : shape.steps); step++) {
           host.compute(shape.workNanos / shape.steps);
           worked(0);
           Fiber.maybeYield();
@@ -137,13 +144,14 @@ class StarvedLoopTest {
     }
   }
 
-  private static List<Outcome> offer(Host host, Random random) {
+  private static List<Outcome> offer(Host host, Set<Shape> shapes, Random random) {
     Admission admission = new Admission(host.loop, _ -> CompletableFuture.completedFuture(false));
     List<CompletableFuture<Outcome>> outcomes = new ArrayList<>();
-    for (Shape shape : Shape.values()) {
+    for (Shape shape : shapes) {
       for (long at = 0; at < DURATION; ) {
         at += (long) (random.nextExponential() * SECOND / shape.perSecond);
         long arrivalNanos = Time.nanos() + at;
+        boolean fromView = shape == Shape.VIEWED && random.nextInt(8) > 0;
         outcomes.add(
             Fiber.start(
                 host.loop,
@@ -157,7 +165,8 @@ class StarvedLoopTest {
                   return Fiber.await(
                       Fiber.start(
                           host.loop,
-                          () -> new Request(admission, host, shape, arrivalNanos).answer()));
+                          () ->
+                              new Request(admission, host, shape, arrivalNanos).answer(fromView)));
                 }));
       }
     }
@@ -172,28 +181,47 @@ class StarvedLoopTest {
         .orElseThrow();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "1, 1, 1, 0.95",
-    "1, 0.4, 0.99, 0.7",
-    "1, 0.12, 0.6, 0.2",
-    "0.4, 1, 0.99, 0.5",
-    "0.4, 0.4, 0.85, 0.2",
-    "0.2, 1, 0.85, 0.3"
-  })
-  void aQueryIsRefusedAtOnceOrAnsweredInTime(
-      double speed, double coreShare, double leastLookUps, double leastSearches) {
+  private static List<Outcome> run(double speed, double coreShare, Set<Shape> shapes) {
     List<Outcome> outcomes = new ArrayList<>();
     for (int seed = 0; seed < SEEDS; seed++) {
       Random random = new Random(seed);
       try (VirtualLoop loop = new VirtualLoop(true)) {
-        outcomes.addAll(
-            Fiber.start(loop, () -> offer(new Host(loop, speed, coreShare), random)).join());
+        Host host = new Host(loop, speed, coreShare);
+        outcomes.addAll(Fiber.start(loop, () -> offer(host, shapes, random)).join());
       }
     }
-    assertEquals(List.of(), outcomes.stream().filter(Outcome::isLate).toList());
-    double lookUps = answeredShare(outcomes, Shape.LOOK_UP);
-    double searches = answeredShare(outcomes, Shape.SEARCH);
+    return outcomes;
+  }
+
+  private static void assertPrompt(List<Outcome> all, double leastLookUps, double leastSearches) {
+    assertEquals(List.of(), all.stream().filter(Outcome::isLate).toList());
+    double lookUps = answeredShare(all, Shape.LOOK_UP);
+    double searches = answeredShare(all, Shape.SEARCH);
     assertTrue(lookUps >= leastLookUps && searches >= leastSearches, lookUps + ", " + searches);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 1, 0.95",
+    "1, 0.4, 0.99, 0.6",
+    "1, 0.12, 0.7, 0.2",
+    "0.4, 1, 0.99, 0.5",
+    "0.4, 0.4, 0.85, 0.15"
+  })
+  void aQueryIsRefusedAtOnceOrAnsweredInTime(
+      double speed, double coreShare, double leastLookUps, double leastSearches) {
+    assertPrompt(run(speed, coreShare, EnumSet.allOf(Shape.class)), leastLookUps, leastSearches);
+  }
+
+  @Test
+  void queriesOfSteadyCostArePromptOnACoreThatIsFiveTimesSlower() {
+    assertPrompt(run(0.2, 1, EnumSet.complementOf(EnumSet.of(Shape.VIEWED))), 0.85, 0.3);
+  }
+
+  /** One in eight then needs over 2 s, with no warning. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void queriesThatMissTheirViewArePromptOnACoreThatIsFiveTimesSlower() {
+    assertPrompt(run(0.2, 1, EnumSet.allOf(Shape.class)), 0, 0);
   }
 }
