@@ -285,6 +285,9 @@ final class Reports {
                 rounded(move.catalogFanOut()),
                 "estimatedFanOut",
                 rounded(move.fanOut()));
+        if (outline.mayMerge(block)) {
+          step.put("mergesRows", choices.merges(block));
+        }
         if (actual != null && counted) {
           step.put("actualRowsIn", actual.rowsIn()[item]);
           step.put("actualRows", actual.rowsOut()[item]);

@@ -18,6 +18,11 @@ final class CostModel {
   private final Sources sources;
   private final Cardinalities cardinalities;
   private final Estimates estimates;
+ private final MergeEstimates merges;
+
+ /** As in {@link Choices#unmerged}. */
+ private final long unmerged;
+
   private final BiFunction<Block, RowEstimate, PartialPlan> optimizer;
 
   /** What an item does, apart from where it runs. */
@@ -27,11 +32,10 @@ final class CostModel {
   CostModel(
       Sources sources,
       Cardinalities cardinalities,
-      Estimates estimates,
-      BiFunction<Block, RowEstimate, PartialPlan> optimizer) {
+      Estimates estimates, MergeEstimates merges, long unmerged, BiFunction<Block, RowEstimate, PartialPlan> optimizer) {
     this.sources = sources;
     this.cardinalities = cardinalities;
-    this.estimates = estimates;
+    this.estimates = estimates; this.merges = merges; this.unmerged = unmerged;
     this.optimizer = optimizer;
   }
 
@@ -110,13 +114,23 @@ final class CostModel {
               : own / 4 + (joins ? 0 : Work.ROUND_MICROS + Work.REQUEST_MICROS);
     }
     micros += next.rows() * Work.ROW_MICROS;
+    Slots placed = plan.placed().with(position);
+    if (Choices.merges(unmerged, plan.block().id())) {
+      RowEstimate merged = merges.after(plan.block(), placed, item, estimate, next);
+      if (merged.rows() < next.rows()) {
+        micros += next.rows() * Work.ROW_MICROS;
+        // A fragment's rows differ in their keys, so they merge only when they are back.
+        sharing *= next.rows() / Math.max(merged.rows(), Double.MIN_NORMAL);
+        next = merged;
+      }
+    }
     Site open = whole ? site : null;
     if (open != null && !joins) {
       open = open.forMatches(next.rows(), estimate.certain(), sources);
     }
     return new PartialPlan(
         plan.block(),
-        plan.placed().with(position),
+        placed,
         next,
         open,
         micros,

@@ -17,18 +17,22 @@ import org.jspecify.annotations.Nullable;
 final class Merges {
   private final PlanBuilder builder;
   private final Sources sources;
-  private final int leastRows;
+  private final Choices choices;
   private int countSlot = Plan.Group.UNCOUNTED;
 
-  Merges(PlanBuilder builder, Sources sources, int leastRows) {
+  Merges(PlanBuilder builder, Sources sources, Choices choices) {
     this.builder = builder;
     this.sources = sources;
-    this.leastRows = leastRows;
+    this.choices = choices;
   }
 
   /** Whether the node that will run what is being built knows how to merge. */
   private boolean isKnown() {
     return !builder.isInFragment() || sources.catalog().level() >= Release.THIRD_LEVEL;
+  }
+
+  private boolean mayMerge(Block block, RowDemand demand) {
+    return demand.allowsMerging() && isKnown() && choices.merges(block.id());
   }
 
   /** A demand, without the counts if they could not be made. */
@@ -57,7 +61,7 @@ final class Merges {
 
   /** For a join of a block's items; null if it must list its solutions. */
   Plan.@Nullable Merging of(Block block, RowDemand demand) {
-    if (!demand.allowsMerging() || !isKnown()) {
+    if (!mayMerge(block, demand)) {
       return null;
     }
     Map<Integer, Double> domains = new TreeMap<>();
@@ -77,8 +81,7 @@ final class Merges {
         demand.readers().stream().map(Slots::toArray).toList(),
         domains.keySet().stream().mapToInt(Integer::intValue).toArray(),
         domains.values().stream().mapToDouble(Double::doubleValue).toArray(),
-        leastRows);
-  }
+        choices.blindRows()); }
 
   private static void note(Map<Integer, Double> domains, Operand place, long distinct) {
     if (place instanceof Operand.Variable(int slot)) {
@@ -95,8 +98,7 @@ final class Merges {
     if (parts.size() < 2
         || parts.size() > Plan.Conjunction.MAX_MEMBERS
         || block.mentioned().size() > Plan.Conjunction.MAX_VARIABLES
-        || !demand.allowsMerging()
-        || !isKnown()) {
+        || !mayMerge(block, demand)) {
       return null;
     }
     List<Plan.Stage> outlines =

@@ -95,8 +95,7 @@ public final class Optimizer {
         new CostModel(
             sources,
             new Cardinalities(outline, catalog, shapeClass, sources),
-            estimates,
-            this::plan);
+            estimates, outline.merges(), unmerged, this::plan);
     this.policy = policy;
   }
 

@@ -112,7 +112,7 @@ public final class PlanBuilder {
     keySlot = outline.slots();
     slots = keySlot + 1;
     subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot, new Cutoffs(this));
-    merges = new Merges(this, sources, choices.blindRows());
+    merges = new Merges(this, sources, choices);
     stars = new StarPlans(this, sources, leaves, choices.blindRows());
   }
 

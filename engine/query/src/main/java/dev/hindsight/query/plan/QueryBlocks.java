@@ -30,6 +30,7 @@ public final class QueryBlocks {
   private final int blocks;
   private final int slots;
   private final List<ShapeClass.Place> classPlaces;
+ private final MergeEstimates merges;
 
   /** Kept for a statistics epoch, because every query needs its class. */
   volatile ShapeClass.@Nullable Scales scales;
@@ -46,6 +47,7 @@ public final class QueryBlocks {
     this.blocks = blocks;
     this.slots = slots;
     classPlaces = ShapeClass.places(items);
+ merges = new MergeEstimates(root, blocks, shape.outputs());
   }
 
   /** For a {@linkplain Shape#isWide wide} shape it lets other fibers run, so hold no lock. */
@@ -190,6 +192,15 @@ public final class QueryBlocks {
   /** Whether an item's fan-out is worked out from those of the steps inside it. */
   public boolean isEstimatedFromParts(int item) {
     return items.get(item).isEstimatedFromParts();
+  }
+
+  /** Whether a block's reader counts repeats or ignores them, so that equal rows may be merged. */
+  public boolean mayMerge(int block) {
+    return merges.allows(block);
+  }
+
+  MergeEstimates merges() {
+    return merges;
   }
 
   Block root() {

@@ -59,6 +59,10 @@ record RowEstimate(double rows, Slots certain, Slots possible, @Nullable Origin[
         origins);
   }
 
+  RowEstimate withRows(double other) {
+    return new RowEstimate(other, certain, possible, origins);
+  }
+
   RowEstimate withOrigin(int slot, Origin origin) {
     @Nullable Origin[][] copy = origins.clone();
     copy[slot / PAGE] = copy[slot / PAGE].clone();
