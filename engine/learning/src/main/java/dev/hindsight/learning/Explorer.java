@@ -25,19 +25,23 @@ import org.jspecify.annotations.Nullable;
  * next to nothing.
  *
  * <p>Heavy classes have a purse of their own. Their queries come seldom and one trial costs as much
- * as a run, so they pay in a far larger share, which halves as a shape's searches keep failing.
+ * as a run, so they also pay in a large share of the work that they are believed to lose. That halves with each search of the shape that finds nothing.
  */
 final class Explorer {
   private static final double SHARE_OF_WORK = 0.02;
   private static final double SHARE_OF_SAVINGS = 0.02;
   private static final double MOST_SAVINGS_COUNTED = 3;
   private static final double FULL_PURSE_MICROS = 2_000_000;
-  private static final double SHARE_OF_HEAVY_WORK = 0.25;
+  private static final double SHARE_OF_HEAVY_WORK = 0.03;
+ private static final double SHARE_OF_LOST_WORK = 0.4;
   private static final double FULL_HEAVY_PURSE_MICROS = 30_000_000;
   private static final int CORES_PER_HEAVY_SEARCH = 4;
 
   /** The model may see no better plan where there is one. */
-  private static final double LEAST_LOST_SHARE = 0.1;
+  private static final double LEAST_LOST_SHARE = 0.05;
+
+  /** A class that needs over a second is more likely than not to be one that the model misjudges. */
+  private static final double LEAST_LOST_SHARE_OF_WORST = 0.6;
 
   /** A win pays in what its plan saves in this many runs, so searching is quick while it pays. */
   private static final int REWARD_RUNS = 10;
@@ -100,14 +104,15 @@ final class Explorer {
     double saved = knownClass.selected().isLearned() ? knownClass.classState.gain - 1 : 0;
     double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
     light.deposit(share * micros);
-    if (micros >= Forecast.HEAVY_MICROS && knownClass.classState.panel.isHeavy()) {
-      heavy.deposit(halved(SHARE_OF_HEAVY_WORK * micros, knownClass.shape.heavyMisses / 2));
-    }
+    
     turns.catchUp(knownClass);
     knownClass.classState.microsSinceSearch += micros;
     if (enlist(knownClass) && !knownClass.classState.onTrial) {
       knownClass.classState.silentSinceNanos =
           Math.max(knownClass.classState.silentSinceNanos - nowNanos, 0) + nowNanos;
+    }
+    if (waiting.get(knownClass) == heavy) {
+      heavy.deposit((SHARE_OF_HEAVY_WORK + SHARE_OF_LOST_WORK * knownClass.classState.lostShare) * micros);
     }
   }
 
@@ -170,13 +175,16 @@ final class Explorer {
     }
     boolean isHeavy = knownClass.classState.panel.isHeavy();
     knownClass.classState.lostShare =
-        isHeavy
-            ? Math.max(
-                halved(LEAST_LOST_SHARE, knownClass.shape.heavyMisses / 2),
-                Candidates.expectedSaving(knownClass, model(knownClass)))
-            : 1;
+        isHeavy ? lostShare(knownClass) : 1;
     waiting.put(knownClass, isHeavy ? heavy : light);
     return true;
+  }
+
+  /** What the model expects to save, trusted half as much for each miss in the class's shape. */
+  private double lostShare(KnownClass knownClass) {
+    double expected = Candidates.expectedSaving(knownClass, model(knownClass));
+    double least = knownClass.selected().forecast().mean() > Trial.BUDGET_MICROS ? LEAST_LOST_SHARE_OF_WORST : LEAST_LOST_SHARE;
+    return halved(Math.max(least, expected), knownClass.shape.heavyMisses);
   }
 
   private CardinalityModel model(KnownClass knownClass) {

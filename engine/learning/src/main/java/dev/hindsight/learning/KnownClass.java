@@ -58,7 +58,7 @@ final class KnownClass {
   /** Whether its learned plan beat a heavy one here, so that new classes may start on it. */
   volatile boolean isExemplar;
 
-  final RestartCredit restarts = new RestartCredit();
+  
 
   /** Owned by the learning thread. */
   final ClassState classState = new ClassState();

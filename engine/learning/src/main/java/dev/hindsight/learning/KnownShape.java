@@ -43,7 +43,9 @@ final class KnownShape {
   /** Searches in a row that found nothing for a heavy class. Owned by the learning thread. */
   int heavyMisses;
 
-  /** Its queries that the result cache answered. They are no part of its traffic. */
+  final RestartCredit restarts = new RestartCredit();
+
+ /** Its queries that the result cache answered. They are no part of its traffic. */
   final LongAdder cached = new LongAdder();
 
   /**

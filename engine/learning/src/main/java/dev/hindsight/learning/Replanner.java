@@ -31,7 +31,10 @@ final class Replanner {
   private static final double SHARE_OF_TIME = 0.2;
 
   /** Starting again must promise to be this many times as cheap as going on. */
-  private static final double SWITCH_MARGIN = 1.5;
+  private static final double SWITCH_MARGIN = 3;
+
+  /** On a copy the run has already left the order that the estimates are about. */
+  private static final double SWITCH_MARGIN_ON_COPY = 20;
 
   /** On a copy a join finds its own order, so a run that is merely heavy would gain nothing. */
   private static final double LEAST_ON_COPY_MICROS = 100_000;
@@ -143,7 +146,8 @@ final class Replanner {
                 knownClass.cost(catalog, estimates, selection.baseline().choices()))
             .min(Comparator.comparingDouble(this::price))
             .orElseThrow();
-    return price(best) * SWITCH_MARGIN < price(current) - run.work().micros() ? best : current;
+    double margin = ShapeClass.isOnCopy(knownClass.shapeClass()) ? SWITCH_MARGIN_ON_COPY : SWITCH_MARGIN;
+    return price(best) * margin < price(current) - run.work().micros() ? best : current;
   }
 
   private double price(Choices choices) {

@@ -1,10 +1,10 @@
 package dev.hindsight.learning;
 
 /**
- * A class's right to start runs again on another plan, as a token bucket.
+ * A shape's right to start runs again on another plan, as a token bucket.
  *
  * <p>Each restart takes a token, and only a restart that proves to have paid fills the bucket. So
- * restarts that lose, or that no trial can check, end up too rare to move the class's median.
+ * restarts that lose, or that no trial can check, end up too rare to move the shape's median.
  */
 final class RestartCredit {
   private static final double UNPROVEN_TOKENS = 3;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Checks that planning a run again pays. It replays a query that was planned again on the baseline,
- * against the work and the time that its user's query took in all, and settles the class's {@link
+ * against the work and the time that its user's query took in all, and settles the shape's {@link
  * RestartCredit}.
  */
 final class RestartGuard {
@@ -30,7 +30,7 @@ final class RestartGuard {
   void onRestart(Observation seen, long nowNanos) {
     KnownClass knownClass = seen.knownClass();
     boolean isDue =
-        knownClass.restarts.isLow()
+        knownClass.shape.restarts.isLow()
             || nowNanos - knownClass.classState.restartsCheckedNanos > RECHECK_NANOS;
     if (!isDue
         || !knownClass.shape.isReplayable
@@ -65,10 +65,10 @@ final class RestartGuard {
       return;
     }
     if (baseline.isBeatenBy(restarted) || baseline.micros() > CLEAR_SAVING * restarted.micros()) {
-      knownClass.restarts.won();
+      knownClass.shape.restarts.won();
     } else if (baseline.stats().finished()) {
       losses++;
-      knownClass.restarts.lost();
+      knownClass.shape.restarts.lost();
     }
   }
 }

@@ -113,7 +113,7 @@ final class SampleIntake {
       classState.suggestion = seen.rescue();
       restarts.onRestart(seen, nowNanos);
     }
-    knownClass.restarts.earn(runs.count());
+    knownClass.shape.restarts.earn(runs.count());
     if (showsPlansWork
         && knownClass.mayHaveTwin()
         && selection.forecast().isOutlier(seen.micros())) {

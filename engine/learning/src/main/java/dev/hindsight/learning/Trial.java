@@ -210,7 +210,7 @@ final class Trial {
             bout.knownClass(),
             selection.running(bout.learned(), selection.forecast(), ""),
             bout.recent().query().replay(snapshot, deadline),
-            bout.knownClass().restarts::hasToken);
+            bout.knownClass().shape.restarts::hasToken);
     Work spent = Work.NONE;
     while (true) {
       double most = Math.min(cutOffMicros - spent.micros(), budgetMicros - spentMicros);

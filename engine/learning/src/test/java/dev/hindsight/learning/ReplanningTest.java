@@ -120,7 +120,7 @@ class ReplanningTest {
 
     for (int run = 0; run < 20; run++) {
       restarts += serve(selection) == PlanSource.REPLANNED ? 1 : 0;
-      knownClass.restarts.earn(1);
+      knownClass.shape.restarts.earn(1);
     }
 
     assertTrue(restarts > 0 && restarts <= 4, restarts + " restarts");
