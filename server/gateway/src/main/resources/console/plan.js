@@ -49,6 +49,7 @@ export function plan(steps, sources = [], names = {}, covered = []) {
           { class: "what" },
           html("code", { title: inOwnWords(step.step, names) }, brief(inOwnWords(step.step, names))),
           METHODS[step.method] && chip(METHODS[step.method]),
+          step.mergesRows === false && chip("repeats kept"),
           covered.some(({ item }) => item === step.item) && chip("on a copy", "good"),
           source && stores(source),
         ),

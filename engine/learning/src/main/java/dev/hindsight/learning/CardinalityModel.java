@@ -27,6 +27,9 @@ final class CardinalityModel {
   private static final double ALIKE_SPREAD = 1.0;
   private static final double UNSEEN_SPREAD = 1.5;
 
+  /** Fewer rows pass unmerged, and say nothing of a merge. */
+  private static final long LEAST_MERGED_ROWS = 200;
+
   /** How many shapes' votes the catalog's own estimate is worth. */
   private static final double CATALOG_VOTES = 0.25;
 
@@ -65,8 +68,7 @@ final class CardinalityModel {
   static List<FanOut> observed(PreparedPlan plan, long[] rowsIn, long[] rowsOut, long runs) {
     List<FanOut> steps = new ArrayList<>();
     for (List<Choices.Move> block : plan.choices().blocks()) {
-      for (Choices.Move move : block) {
-        boolean isWhole = plan.blocks().isEstimatedFromParts(move.step().item());
+      for (Choices.Move move : block) { boolean isWhole = plan.blocks().isEstimatedFromParts(move.step().item());
         Step step = isWhole ? asWhole(move.step()) : move.step();
         double expected = rowsIn[step.item()] * (isWhole ? 1 : move.catalogFanOut());
         if (expected > 0) {
@@ -74,7 +76,25 @@ final class CardinalityModel {
         }
       }
     }
+    for (int block = 0; block < plan.choices().blocks().size(); block++) {
+      if (plan.blocks().mayMerge(block) && plan.choices().merges(block)) {
+        addMerges(plan.choices().blocks().get(block), rowsIn, rowsOut, runs, steps);
+      }
+    }
     return steps;
+  }
+
+  /** What a merge leaves shows in the rows that go into the next step. */
+  private static void addMerges(List<Choices.Move> moves, long[] rowsIn, long[] rowsOut, long runs, List<FanOut> steps) {
+    for (int at = 1; at < moves.size(); at++) {
+      Step before = moves.get(at - 1).step();
+      long given = rowsOut[before.item()];
+      long left = rowsIn[moves.get(at).step().item()];
+      if (given >= LEAST_MERGED_ROWS * runs && left > 0 && left <= given) {
+        Step merge = asWhole(before.merge());
+        steps.add(new FanOut(key(merge), merge.signature(), runs, left, given));
+      }
+    }
   }
 
   /** What one run shows. One that was cut off shows only which steps gave more than was thought. */

@@ -32,7 +32,8 @@ final class Explorer {
   private static final double SHARE_OF_SAVINGS = 0.02;
   private static final double MOST_SAVINGS_COUNTED = 3;
   private static final double FULL_PURSE_MICROS = 2_000_000;
-  private static final double SHARE_OF_HEAVY_WORK = 0.03;
+  private static final double SHARE_OF_HEAVY_WORK = 0.15;
+ private static final double SHARE_OF_HEAVY_WORK_ON_COPY = 0.02;
  private static final double SHARE_OF_LOST_WORK = 0.4;
   private static final double FULL_HEAVY_PURSE_MICROS = 30_000_000;
   private static final int CORES_PER_HEAVY_SEARCH = 4;
@@ -103,7 +104,7 @@ final class Explorer {
   void onTraffic(KnownClass knownClass, double micros, long nowNanos) {
     double saved = knownClass.selected().isLearned() ? knownClass.classState.gain - 1 : 0;
     double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
-    light.deposit(share * micros);
+    light.deposit(share * (knownClass.classState.panel.isHeavy() ? Math.min(micros, Forecast.HEAVY_MICROS) : micros));
     
     turns.catchUp(knownClass);
     knownClass.classState.microsSinceSearch += micros;
@@ -112,7 +113,7 @@ final class Explorer {
           Math.max(knownClass.classState.silentSinceNanos - nowNanos, 0) + nowNanos;
     }
     if (waiting.get(knownClass) == heavy) {
-      heavy.deposit((SHARE_OF_HEAVY_WORK + SHARE_OF_LOST_WORK * knownClass.classState.lostShare) * micros);
+      heavy.deposit((usualShare(knownClass) + SHARE_OF_LOST_WORK * knownClass.classState.lostShare) * micros);
     }
   }
 
@@ -185,6 +186,12 @@ final class Explorer {
     double expected = Candidates.expectedSaving(knownClass, model(knownClass));
     double least = knownClass.selected().forecast().mean() > Trial.BUDGET_MICROS ? LEAST_LOST_SHARE_OF_WORST : LEAST_LOST_SHARE;
     return halved(Math.max(least, expected), knownClass.shape.heavyMisses);
+  }
+
+  private static double usualShare(KnownClass knownClass) {
+    return ShapeClass.isOnCopy(knownClass.shapeClass())
+        ? SHARE_OF_HEAVY_WORK_ON_COPY
+        : halved(SHARE_OF_HEAVY_WORK, knownClass.shape.heavyMisses / FREE_MISSES);
   }
 
   private CardinalityModel model(KnownClass knownClass) {

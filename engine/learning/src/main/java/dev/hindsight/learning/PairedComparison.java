@@ -18,6 +18,9 @@ final class PairedComparison {
 
   static final double HEAVY_MARGIN = 0.72;
 
+  /** On a copy, work says less of time: what one step costs varies severalfold. */
+  private static final double HEAVY_MARGIN_ON_COPY = 0.5;
+
   /** Where proofs leave nothing to ask, every plan costs next to nothing, and none may win. */
   private static final double LEAST_SAVING_MICROS = 5;
 
@@ -41,11 +44,13 @@ final class PairedComparison {
   private final List<double[]> pairs = new ArrayList<>();
   private final double incumbentMean;
   private final int queries;
+ private final boolean onCopy;
   private double challenger;
   private double incumbent;
 
   /** For a trial that has so many queries to draw on. */
-  PairedComparison(double incumbentMean, int queries) {
+  PairedComparison(double incumbentMean, int queries, boolean onCopy) {
+ this.onCopy = onCopy;
     this.incumbentMean = incumbentMean;
     this.queries = queries;
   }
@@ -56,13 +61,13 @@ final class PairedComparison {
 
   /** The ratio that the challenger has to stay under. */
   double margin() {
-    return isHeavy() ? HEAVY_MARGIN : MARGIN;
+    return !isHeavy() ? MARGIN : onCopy ? HEAVY_MARGIN_ON_COPY : HEAVY_MARGIN;
   }
 
   /** The work at which the challenger has lost, where the incumbent needed this much. */
   double cutOff(double incumbentMicros) {
     double both = incumbent + incumbentMicros;
-    return (isHeavy() ? MARGIN * both : both + incumbentMean / 2) - challenger;
+    return (isHeavy() ? Math.sqrt(margin()) * both : both + incumbentMean / 2) - challenger;
   }
 
   void add(double challengerMicros, double incumbentMicros) {

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class PairedComparisonTest {
   @Test
   void noPlanWinsWhereNoneHasAnyWork() {
-    PairedComparison comparison = new PairedComparison(0, QuerySample.SIZE);
+    PairedComparison comparison = new PairedComparison(0, QuerySample.SIZE, false);
 
     comparison.add(0, 0);
 
@@ -18,8 +18,22 @@ class PairedComparisonTest {
   }
 
   @Test
+  void aHeavyPlanWinsOnTwoQueriesButOnlyByAWideMargin() {
+    assertTrue(onTwoHeavyQueries(0.6, false).isWon());
+    assertFalse(onTwoHeavyQueries(0.8, false).isWon());
+    assertFalse(onTwoHeavyQueries(0.6, true).isWon());
+  }
+
+  private static PairedComparison onTwoHeavyQueries(double ratio, boolean onCopy) {
+    PairedComparison comparison = new PairedComparison(1e6, 2, onCopy);
+    comparison.add(ratio * 1e6, 1e6);
+    comparison.add(ratio * 1e6, 1e6);
+    return comparison;
+  }
+
+  @Test
   void aMuchCheaperPlanWinsOnceItHasBeatenAMeanRunsWorth() {
-    PairedComparison comparison = new PairedComparison(1000, QuerySample.SIZE);
+    PairedComparison comparison = new PairedComparison(1000, QuerySample.SIZE, false);
     comparison.add(100, 900);
     assertFalse(comparison.isWon());
 
@@ -30,7 +44,7 @@ class PairedComparisonTest {
 
   @Test
   void winningOnManyLightQueriesDoesNotMakeUpForAHeavyOne() {
-    PairedComparison comparison = new PairedComparison(3000, QuerySample.SIZE);
+    PairedComparison comparison = new PairedComparison(3000, QuerySample.SIZE, false);
     comparison.add(50, 100);
     comparison.add(50, 100);
     comparison.add(11_000, 10_000);
@@ -41,7 +55,7 @@ class PairedComparisonTest {
 
   @Test
   void theCutOffCarriesOverWhatTheChallengerSaved() {
-    PairedComparison comparison = new PairedComparison(1000, QuerySample.SIZE);
+    PairedComparison comparison = new PairedComparison(1000, QuerySample.SIZE, false);
     assertEquals(1500, comparison.cutOff(1000));
 
     comparison.add(400, 1000);
@@ -54,7 +68,7 @@ class PairedComparisonTest {
     Random random = new Random(1);
     int wins = 0;
     for (int round = 0; round < 2000; round++) {
-      PairedComparison comparison = new PairedComparison(1000, QuerySample.SIZE);
+      PairedComparison comparison = new PairedComparison(1000, QuerySample.SIZE, false);
       while (comparison.pairs() < 12 && !comparison.isWon() && !comparison.isHopeless()) {
         double weight = 1000 * Math.exp(random.nextGaussian() - 0.5);
         comparison.add(

@@ -116,7 +116,7 @@ final class CostModel {
     micros += next.rows() * Work.ROW_MICROS;
     Slots placed = plan.placed().with(position);
     if (Choices.merges(unmerged, plan.block().id())) {
-      RowEstimate merged = merges.after(plan.block(), placed, item, estimate, next);
+      RowEstimate merged = merges.after(plan.block(), placed, item, estimate, next, share -> estimates.fanOutOfWhole(step.merge(), share));
       if (merged.rows() < next.rows()) {
         micros += next.rows() * Work.ROW_MICROS;
         // A fragment's rows differ in their keys, so they merge only when they are back.

@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import java.util.function.DoubleUnaryOperator;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.operators.Plan;
 import java.util.List;
@@ -26,8 +27,12 @@ final class MergeEstimates {
     return kept[block] != null;
   }
 
-  /** The rows that are left of those which the last of some items gave. */
-  RowEstimate after(Block block, Slots placed, Item last, RowEstimate before, RowEstimate given) {
+  /**
+   * The rows that are left of those which the last of some items gave.
+   *
+   * @param learnedShare corrects the share that the catalog expects to be left
+   */
+  RowEstimate after(Block block, Slots placed, Item last, RowEstimate before, RowEstimate given, DoubleUnaryOperator learnedShare) {
     Slots live = kept[block.id()];
     if (live == null || given.rows() < LEAST_ROWS) {
       return given;
@@ -40,7 +45,12 @@ final class MergeEstimates {
     if (live.containsAll(last.variables().mentioned().and(given.possible()))) {
       return given;
     }
-    double rows = given.distinct(live.and(given.possible()));
+    Slots read = live.and(given.possible());
+    double rows = given.distinct(read);
+    // A store counts a step's distinct keys, which are the merged rows only if that is all they have.
+    if (read.size() == 1) {
+      rows = given.rows() * Math.min(1, learnedShare.applyAsDouble(rows / given.rows()));
+    }
     boolean extendsRows = live.meets(given.possible().minus(before.possible()));
     return given.withRows(extendsRows ? rows : Math.min(rows, before.rows()));
   }

@@ -14,6 +14,11 @@ public record Step(int item, long before, long entry, long signature) {
   /** In place of {@code before}: not the join, but the lists that are fetched for it. */
   static final long OF_LISTS = -1;
 
+  /** Names the merge that follows this step. Its fan-out is the share of rows that it leaves. */
+  public Step merge() {
+    return new Step(item, before, entry + 1, signature + 1);
+  }
+
   boolean isOfLists() {
     return before == OF_LISTS;
   }
