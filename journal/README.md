@@ -67,6 +67,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | Entry | Decided |
 |---|---|
 | [Predictor](predictor.md) | Ratios pooled across shapes beat boosted trees. The model only proposes, and a trial decides. |
+| [Heavy shapes learn first](heavy-shapes.md) | Timeouts teach too, trials are paid from the time that is believed lost, and the guard times the baseline against a client's own run. |
 | [Guard](guard.md) | A learned plan holds a lease, which it renews by being timed against the baseline. |
 | [Choice during the run](choice-during-the-run.md) | A join looks for another order only when the index shows a long list, with sample rows across stores too. Gateways share one search, and forget one-off shapes. |
 | [Statistics log](statistics-log.md) | History is kept by planners that merge it, with no consensus. |

@@ -68,7 +68,8 @@ final class CardinalityModel {
   static List<FanOut> observed(PreparedPlan plan, long[] rowsIn, long[] rowsOut, long runs) {
     List<FanOut> steps = new ArrayList<>();
     for (List<Choices.Move> block : plan.choices().blocks()) {
-      for (Choices.Move move : block) { boolean isWhole = plan.blocks().isEstimatedFromParts(move.step().item());
+      for (Choices.Move move : block) {
+        boolean isWhole = plan.blocks().isEstimatedFromParts(move.step().item());
         Step step = isWhole ? asWhole(move.step()) : move.step();
         double expected = rowsIn[step.item()] * (isWhole ? 1 : move.catalogFanOut());
         if (expected > 0) {
@@ -85,7 +86,8 @@ final class CardinalityModel {
   }
 
   /** What a merge leaves shows in the rows that go into the next step. */
-  private static void addMerges(List<Choices.Move> moves, long[] rowsIn, long[] rowsOut, long runs, List<FanOut> steps) {
+  private static void addMerges(
+      List<Choices.Move> moves, long[] rowsIn, long[] rowsOut, long runs, List<FanOut> steps) {
     for (int at = 1; at < moves.size(); at++) {
       Step before = moves.get(at - 1).step();
       long given = rowsOut[before.item()];

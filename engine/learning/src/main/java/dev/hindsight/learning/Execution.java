@@ -44,7 +44,8 @@ final class Execution {
     this.knownClass = knownClass;
     this.selection = selection;
     this.query = query;
-    replanner = new Replanner(selector, knownClass, selection, query, knownClass.shape.restarts::take);
+    replanner =
+        new Replanner(selector, knownClass, selection, query, knownClass.shape.restarts::take);
     source = selection.source();
   }
 

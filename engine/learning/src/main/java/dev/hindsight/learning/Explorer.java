@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * next to nothing.
  *
  * <p>Heavy classes have a purse of their own. Their queries come seldom and one trial costs as much
- * as a run, so they also pay in a large share of the work that they are believed to lose. That halves with each search of the shape that finds nothing.
+ * as a run, so they also pay in a large share of the work that they are believed to lose. That
+ * halves with each search of the shape that finds nothing.
  */
 final class Explorer {
   private static final double SHARE_OF_WORK = 0.02;
@@ -33,15 +34,17 @@ final class Explorer {
   private static final double MOST_SAVINGS_COUNTED = 3;
   private static final double FULL_PURSE_MICROS = 2_000_000;
   private static final double SHARE_OF_HEAVY_WORK = 0.15;
- private static final double SHARE_OF_HEAVY_WORK_ON_COPY = 0.02;
- private static final double SHARE_OF_LOST_WORK = 0.4;
+  private static final double SHARE_OF_HEAVY_WORK_ON_COPY = 0.02;
+  private static final double SHARE_OF_LOST_WORK = 0.4;
   private static final double FULL_HEAVY_PURSE_MICROS = 30_000_000;
   private static final int CORES_PER_HEAVY_SEARCH = 4;
 
   /** The model may see no better plan where there is one. */
   private static final double LEAST_LOST_SHARE = 0.05;
 
-  /** A class that needs over a second is more likely than not to be one that the model misjudges. */
+  /**
+   * A class that needs over a second is more likely than not to be one that the model misjudges.
+   */
   private static final double LEAST_LOST_SHARE_OF_WORST = 0.6;
 
   /** A win pays in what its plan saves in this many runs, so searching is quick while it pays. */
@@ -104,8 +107,12 @@ final class Explorer {
   void onTraffic(KnownClass knownClass, double micros, long nowNanos) {
     double saved = knownClass.selected().isLearned() ? knownClass.classState.gain - 1 : 0;
     double share = SHARE_OF_WORK + SHARE_OF_SAVINGS * Math.min(saved, MOST_SAVINGS_COUNTED);
-    light.deposit(share * (knownClass.classState.panel.isHeavy() ? Math.min(micros, Forecast.HEAVY_MICROS) : micros));
-    
+    light.deposit(
+        share
+            * (knownClass.classState.panel.isHeavy()
+                ? Math.min(micros, Forecast.HEAVY_MICROS)
+                : micros));
+
     turns.catchUp(knownClass);
     knownClass.classState.microsSinceSearch += micros;
     if (enlist(knownClass) && !knownClass.classState.onTrial) {
@@ -113,7 +120,8 @@ final class Explorer {
           Math.max(knownClass.classState.silentSinceNanos - nowNanos, 0) + nowNanos;
     }
     if (waiting.get(knownClass) == heavy) {
-      heavy.deposit((usualShare(knownClass) + SHARE_OF_LOST_WORK * knownClass.classState.lostShare) * micros);
+      heavy.deposit(
+          (usualShare(knownClass) + SHARE_OF_LOST_WORK * knownClass.classState.lostShare) * micros);
     }
   }
 
@@ -175,8 +183,7 @@ final class Explorer {
       return false;
     }
     boolean isHeavy = knownClass.classState.panel.isHeavy();
-    knownClass.classState.lostShare =
-        isHeavy ? lostShare(knownClass) : 1;
+    knownClass.classState.lostShare = isHeavy ? lostShare(knownClass) : 1;
     waiting.put(knownClass, isHeavy ? heavy : light);
     return true;
   }
@@ -184,7 +191,10 @@ final class Explorer {
   /** What the model expects to save, trusted half as much for each miss in the class's shape. */
   private double lostShare(KnownClass knownClass) {
     double expected = Candidates.expectedSaving(knownClass, model(knownClass));
-    double least = knownClass.selected().forecast().mean() > Trial.BUDGET_MICROS ? LEAST_LOST_SHARE_OF_WORST : LEAST_LOST_SHARE;
+    double least =
+        knownClass.selected().forecast().mean() > Trial.BUDGET_MICROS
+            ? LEAST_LOST_SHARE_OF_WORST
+            : LEAST_LOST_SHARE;
     return halved(Math.max(least, expected), knownClass.shape.heavyMisses);
   }
 

@@ -58,8 +58,6 @@ final class KnownClass {
   /** Whether its learned plan beat a heavy one here, so that new classes may start on it. */
   volatile boolean isExemplar;
 
-  
-
   /** Owned by the learning thread. */
   final ClassState classState = new ClassState();
 

@@ -45,7 +45,7 @@ final class KnownShape {
 
   final RestartCredit restarts = new RestartCredit();
 
- /** Its queries that the result cache answered. They are no part of its traffic. */
+  /** Its queries that the result cache answered. They are no part of its traffic. */
   final LongAdder cached = new LongAdder();
 
   /**

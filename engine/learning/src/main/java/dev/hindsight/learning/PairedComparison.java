@@ -44,13 +44,13 @@ final class PairedComparison {
   private final List<double[]> pairs = new ArrayList<>();
   private final double incumbentMean;
   private final int queries;
- private final boolean onCopy;
+  private final boolean onCopy;
   private double challenger;
   private double incumbent;
 
   /** For a trial that has so many queries to draw on. */
   PairedComparison(double incumbentMean, int queries, boolean onCopy) {
- this.onCopy = onCopy;
+    this.onCopy = onCopy;
     this.incumbentMean = incumbentMean;
     this.queries = queries;
   }

@@ -146,7 +146,8 @@ final class Replanner {
                 knownClass.cost(catalog, estimates, selection.baseline().choices()))
             .min(Comparator.comparingDouble(this::price))
             .orElseThrow();
-    double margin = ShapeClass.isOnCopy(knownClass.shapeClass()) ? SWITCH_MARGIN_ON_COPY : SWITCH_MARGIN;
+    double margin =
+        ShapeClass.isOnCopy(knownClass.shapeClass()) ? SWITCH_MARGIN_ON_COPY : SWITCH_MARGIN;
     return price(best) * margin < price(current) - run.work().micros() ? best : current;
   }
 

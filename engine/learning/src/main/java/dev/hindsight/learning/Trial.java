@@ -122,7 +122,8 @@ final class Trial {
     PairedComparison comparison =
         new PairedComparison(
             panel.stream().mapToDouble(QuerySample.Recent::micros).average().orElse(0),
-            panel.size(), ShapeClass.isOnCopy(knownClass.shapeClass()));
+            panel.size(),
+            ShapeClass.isOnCopy(knownClass.shapeClass()));
     for (QuerySample.Recent recent : panel) {
       double needed = recent.micros();
       if (!recent.plan().equals(incumbent.id())) {

@@ -22,8 +22,9 @@
  *       starts on the plan that it suggests, if that promises under half the baseline's work.
  *   <li>Trials replay recent queries on a promising plan, which is adopted if it clearly takes less
  *       work. Unless it saves much, it must also be quicker than the baseline. Gateways share the
- *       search, and searches that find nothing cost 2 to 8% of the queries' work at most, and more for heavy ones that are believed to lose time. A query that was cancelled or has {@code SERVICE} is never
- *       replayed.
+ *       search, and searches that find nothing cost 2 to 8% of the queries' work at most, and more
+ *       for heavy ones that are believed to lose time. A query that was cancelled or has {@code
+ *       SERVICE} is never replayed.
  *   <li>A run that takes six times its predicted work, and is not short, is planned again from what
  *       it has seen, unless its answer has begun or its shape's restarts have been losing.
  *   <li>After a bulk load, plans are costed again on the new counts.

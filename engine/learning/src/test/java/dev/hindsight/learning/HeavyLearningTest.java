@@ -91,7 +91,8 @@ class HeavyLearningTest {
   @BeforeEach
   void plan() {
     lookUp = knownClass.prepare(knownClass.choose(stores.catalog(), Estimates.CATALOG));
-    Choices backward = new Choices(lookUp.choices().blocks().stream().map(List::reversed).toList(), 0);
+    Choices backward =
+        new Choices(lookUp.choices().blocks().stream().map(List::reversed).toList(), 0);
     Choices misled = knownClass.cost(stores.catalog(), Estimates.CATALOG, backward);
     // It keeps to its order as it runs.
     scan = knownClass.prepare(new Choices(misled.blocks(), 0, 1 << 30));
@@ -152,7 +153,8 @@ class HeavyLearningTest {
   }
 
   private static Query query(int group) {
-    return onCopy("* { :g%d :has ?m . ?m :a ?x . ?n :a ?x . ?n :a ?y } ORDER BY ?y".formatted(group));
+    return onCopy(
+        "* { :g%d :has ?m . ?m :a ?x . ?n :a ?x . ?n :a ?y } ORDER BY ?y".formatted(group));
   }
 
   /** No stall can add to a run's work there. */

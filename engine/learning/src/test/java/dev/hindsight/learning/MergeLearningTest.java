@@ -19,7 +19,6 @@ import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,12 +38,23 @@ class MergeLearningTest {
   @BeforeEach
   void load(@TempDir Path folder) {
     stores = new TestFederation(folder, 1, 1, 1);
-    stores.insert(0, IntStream.range(0, MEMBERS).mapToObj(it -> quad(0, "g", "has", "m" + it)).toList());
-    stores.insert(1, IntStream.range(0, MEMBERS).mapToObj(it -> quad(1, "m" + it, "at", "p" + it % PLACES)).toList());
-    stores.insert(2, IntStream.range(0, 20 * PLACES).mapToObj(it -> quad(2, "p" + it % PLACES, "near", "q" + it)).toList());
+    stores.insert(
+        0, IntStream.range(0, MEMBERS).mapToObj(it -> quad(0, "g", "has", "m" + it)).toList());
+    stores.insert(
+        1,
+        IntStream.range(0, MEMBERS)
+            .mapToObj(it -> quad(1, "m" + it, "at", "p" + it % PLACES))
+            .toList());
+    stores.insert(
+        2,
+        IntStream.range(0, 20 * PLACES)
+            .mapToObj(it -> quad(2, "p" + it % PLACES, "near", "q" + it))
+            .toList());
     query =
         stores.query(
-            Queries.parse("PREFIX : <urn:x:> SELECT DISTINCT ?q { :g :has ?m . ?m :at ?p . ?p :near ?q }", null));
+            Queries.parse(
+                "PREFIX : <urn:x:> SELECT DISTINCT ?q { :g :has ?m . ?m :at ?p . ?p :near ?q }",
+                null));
     knownClass = new KnownShape(query.shape(), KnownShape.Arrival.NEW).knownClassOf(query);
     merging = knownClass.prepare(knownClass.choose(stores.catalog(), Estimates.CATALOG));
   }
@@ -58,7 +68,8 @@ class MergeLearningTest {
   void historyPredictsTheRowsThatAMergeLeaves() {
     RunStats run = run(merging);
     Estimates learned =
-        new CardinalityModel(Map.of(), SharedFanOuts.NONE)
+        new Selector(new Decisions(), () -> SharedFanOuts.NONE, Runnable::run)
+            .beliefs(knownClass)
             .given(CardinalityModel.observed(merging, run))
             .likeliest();
 
@@ -82,7 +93,10 @@ class MergeLearningTest {
     assertEquals(merged.resultRows(), listed.resultRows());
     assertEquals(MEMBERS, listed.rowsIn()[last]);
     assertTrue(merged.rowsIn()[last] <= 2 * PLACES);
-    assertTrue(Reports.steps(listing.blocks(), listing.choices(), null).toString().contains("mergesRows=false"));
+    assertTrue(
+        Reports.steps(listing.blocks(), listing.choices(), null)
+            .toString()
+            .contains("mergesRows=false"));
   }
 
   private static Choices.Move lastStep(Choices choices) {
@@ -91,6 +105,11 @@ class MergeLearningTest {
   }
 
   private RunStats run(PreparedPlan plan) {
-    return stores.run(new QueryEngine(stores, Endpoints.NONE), query, plan, Double.POSITIVE_INFINITY, ResultSink.DISCARD);
+    return stores.run(
+        new QueryEngine(stores, Endpoints.NONE),
+        query,
+        plan,
+        Double.POSITIVE_INFINITY,
+        ResultSink.DISCARD);
   }
 }

@@ -18,10 +18,10 @@ final class CostModel {
   private final Sources sources;
   private final Cardinalities cardinalities;
   private final Estimates estimates;
- private final MergeEstimates merges;
+  private final MergeEstimates merges;
 
- /** As in {@link Choices#unmerged}. */
- private final long unmerged;
+  /** As in {@link Choices#unmerged}. */
+  private final long unmerged;
 
   private final BiFunction<Block, RowEstimate, PartialPlan> optimizer;
 
@@ -32,10 +32,15 @@ final class CostModel {
   CostModel(
       Sources sources,
       Cardinalities cardinalities,
-      Estimates estimates, MergeEstimates merges, long unmerged, BiFunction<Block, RowEstimate, PartialPlan> optimizer) {
+      Estimates estimates,
+      MergeEstimates merges,
+      long unmerged,
+      BiFunction<Block, RowEstimate, PartialPlan> optimizer) {
     this.sources = sources;
     this.cardinalities = cardinalities;
-    this.estimates = estimates; this.merges = merges; this.unmerged = unmerged;
+    this.estimates = estimates;
+    this.merges = merges;
+    this.unmerged = unmerged;
     this.optimizer = optimizer;
   }
 
@@ -116,7 +121,14 @@ final class CostModel {
     micros += next.rows() * Work.ROW_MICROS;
     Slots placed = plan.placed().with(position);
     if (Choices.merges(unmerged, plan.block().id())) {
-      RowEstimate merged = merges.after(plan.block(), placed, item, estimate, next, share -> estimates.fanOutOfWhole(step.merge(), share));
+      RowEstimate merged =
+          merges.after(
+              plan.block(),
+              placed,
+              item,
+              estimate,
+              next,
+              share -> estimates.fanOutOfWhole(step.merge(), share));
       if (merged.rows() < next.rows()) {
         micros += next.rows() * Work.ROW_MICROS;
         // A fragment's rows differ in their keys, so they merge only when they are back.

@@ -12,8 +12,8 @@ public interface Estimates {
   double fanOut(Step step, double fromCatalog);
 
   /**
-   * The rows out for each row in of a closure, an EXISTS, a subquery or a merge. The estimate {@code
-   * fromParts} already has what is believed of other steps, so no correction that was
+   * The rows out for each row in of a closure, an EXISTS, a subquery or a merge. The estimate
+   * {@code fromParts} already has what is believed of other steps, so no correction that was
    * learned against an earlier such estimate may be applied on top.
    */
   default double fanOutOfWhole(Step step, double fromParts) {

@@ -1,9 +1,9 @@
 package dev.hindsight.query.plan;
 
-import java.util.function.DoubleUnaryOperator;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.operators.Plan;
 import java.util.List;
+import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +32,13 @@ final class MergeEstimates {
    *
    * @param learnedShare corrects the share that the catalog expects to be left
    */
-  RowEstimate after(Block block, Slots placed, Item last, RowEstimate before, RowEstimate given, DoubleUnaryOperator learnedShare) {
+  RowEstimate after(
+      Block block,
+      Slots placed,
+      Item last,
+      RowEstimate before,
+      RowEstimate given,
+      DoubleUnaryOperator learnedShare) {
     Slots live = kept[block.id()];
     if (live == null || given.rows() < LEAST_ROWS) {
       return given;
@@ -47,7 +53,8 @@ final class MergeEstimates {
     }
     Slots read = live.and(given.possible());
     double rows = given.distinct(read);
-    // A store counts a step's distinct keys, which are the merged rows only if that is all they have.
+    // A store counts a step's distinct keys, which are the merged rows only if that is all they
+    // have.
     if (read.size() == 1) {
       rows = given.rows() * Math.min(1, learnedShare.applyAsDouble(rows / given.rows()));
     }
@@ -56,7 +63,9 @@ final class MergeEstimates {
   }
 
   private void note(Block block, RowDemand demand) {
-    if (demand.allowsMerging() && !block.draws() && block.items().size() <= Plan.Conjunction.MAX_MEMBERS) {
+    if (demand.allowsMerging()
+        && !block.draws()
+        && block.items().size() <= Plan.Conjunction.MAX_MEMBERS) {
       kept[block.id()] = demand.live();
     }
     Slots once = Slots.NONE;

@@ -81,7 +81,8 @@ final class Merges {
         demand.readers().stream().map(Slots::toArray).toList(),
         domains.keySet().stream().mapToInt(Integer::intValue).toArray(),
         domains.values().stream().mapToDouble(Double::doubleValue).toArray(),
-        choices.blindRows()); }
+        choices.blindRows());
+  }
 
   private static void note(Map<Integer, Double> domains, Operand place, long distinct) {
     if (place instanceof Operand.Variable(int slot)) {

@@ -95,7 +95,10 @@ public final class Optimizer {
         new CostModel(
             sources,
             new Cardinalities(outline, catalog, shapeClass, sources),
-            estimates, outline.merges(), unmerged, this::plan);
+            estimates,
+            outline.merges(),
+            unmerged,
+            this::plan);
     this.policy = policy;
   }
 

@@ -30,7 +30,7 @@ public final class QueryBlocks {
   private final int blocks;
   private final int slots;
   private final List<ShapeClass.Place> classPlaces;
- private final MergeEstimates merges;
+  private final MergeEstimates merges;
 
   /** Kept for a statistics epoch, because every query needs its class. */
   volatile ShapeClass.@Nullable Scales scales;
@@ -47,7 +47,7 @@ public final class QueryBlocks {
     this.blocks = blocks;
     this.slots = slots;
     classPlaces = ShapeClass.places(items);
- merges = new MergeEstimates(root, blocks, shape.outputs());
+    merges = new MergeEstimates(root, blocks, shape.outputs());
   }
 
   /** For a {@linkplain Shape#isWide wide} shape it lets other fibers run, so hold no lock. */
