@@ -1,5 +1,6 @@
 package dev.hindsight.operators;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,7 +161,7 @@ final class ConjunctionOperator implements Operator {
 
         Operator operator = members.operators[step.member()];
         if (!(operator instanceof MatchOperator pattern)) {
-          return operator.run(run, rows, output -> accept(output.without(step.dead())));
+          return operator.run(run, rows, new Onward());
         }
         MatchOperator.Watch watch = diverted ? null : this;
         Intersection both = driven == null ? Intersection.of(run, members, step, rows) : null;
@@ -201,6 +202,19 @@ final class ConjunctionOperator implements Operator {
           both.uncount();
         }
         return done;
+      }
+
+      /** Takes the rows of a member that leaves its dead slots in them. */
+      private final class Onward implements Sink {
+        @Override
+        public boolean accept(Batch output) {
+          return Visit.this.accept(output.without(step.dead()));
+        }
+
+        @Override
+        public Object destination() {
+          return List.of(route.destination(), step.placed());
+        }
       }
 
       private @Nullable SideJoin sideAt(JoinStep first) {

@@ -179,6 +179,14 @@ public sealed interface Plan {
    */
   record Reaches(Closure path, Plan goal) implements Plan {}
 
+  /**
+   * A transitive path for counted rows, of which one end is not read. They bind its carried slots.
+   *
+   * @param bindsEnd whether that end is the start. Otherwise each row only counts for all its ends.
+   * @param countSlot where the rows have their counts
+   */
+  record PathCount(Closure path, boolean bindsEnd, int countSlot) implements Plan {}
+
   /** Runs a plan afresh for each value of a slot, with that value as a parameter. */
   record ForEach(int slot, int parameter, Plan body) implements Plan {}
 

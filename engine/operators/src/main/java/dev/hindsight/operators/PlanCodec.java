@@ -64,6 +64,7 @@ public final class PlanCodec {
                   .ints(closure.carried()),
               closure.stepBack());
       case Plan.Reaches(var path, var goal) -> write(write(out.number(26), path), goal);
+ case Plan.PathCount(var path, var bindsEnd, var countSlot) -> write(out.number(33), path).bool(bindsEnd).number(countSlot);
       case Plan.ForEach(var slot, var parameter, var body) ->
           write(out.number(11).number(slot).number(parameter), body);
       case Plan.Pipeline(var stages, _, long pinned) ->
@@ -146,7 +147,8 @@ public final class PlanCodec {
       case 9 -> new Plan.Minus(child.get(), in.ints());
       case 10 -> closure(in, child, false);
       case 25 -> closure(in, child, true);
-      case 26 -> reaches(child.get(), child.get());
+      case 26 -> new Plan.Reaches(transitive(child.get()), child.get());
+ case 33 -> new Plan.PathCount(transitive(child.get()), in.bool(), in.natural());
       case 11 -> new Plan.ForEach(in.natural(), in.below(MAX_PARAMETERS), child.get());
       case 12 -> new Plan.Group(child.get(), in.ints(), in.list(AlgebraCodec::readAggregate));
       case 13 ->
@@ -204,11 +206,11 @@ public final class PlanCodec {
         merges);
   }
 
-  private static Plan reaches(Plan path, Plan goal) {
+  private static Plan.Closure transitive(Plan path) {
     if (path instanceof Plan.Closure closure && closure.transitive()) {
-      return new Plan.Reaches(closure, goal);
+      return closure;
     }
-    throw Decoder.malformed("a goal needs a transitive path");
+    throw Decoder.malformed("a goal or a count needs a transitive path");
   }
 
   private static Plan conjunction(

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
@@ -24,7 +25,9 @@ class RandomPathsTest extends OnSmallShard {
   private static final int FROM = 2;
   private static final int TO = 3;
   private static final int OTHER = 4;
-  private static final int GRAPHS = 60;
+  private static final int COUNT = 5;
+ private static final int SLOTS = COUNT + 2;
+ private static final int GRAPHS = 60;
 
   @Test
   void eachRowGetsEachOfItsEndsOnce() {
@@ -84,6 +87,24 @@ class RandomPathsTest extends OnSmallShard {
             sorted(
                 drawn.run(
                     new Plan.Reaches(drawn.path(false), new Plan.External(goal)), false, START)),
+            "seed " + seed);
+      }
+    }
+  }
+
+  @Test
+  void countsAreThoseOfTheListedPairs() {
+    for (int seed = 0; seed < GRAPHS; seed++) {
+      Case drawn = new Case(seed);
+      drawn.mergeInto(1 + seed % 4);
+      if (drawn.transitive) {
+        assertEquals(
+            sorted(drawn.expectedEnds()),
+            sorted(drawn.run(new Plan.PathCount(drawn.path(false), true, COUNT), false, END)),
+            "seed " + seed);
+        assertEquals(
+            sorted(drawn.expectedEnds().stream().map(row -> row >>> Integer.SIZE << Integer.SIZE).toList()),
+            sorted(drawn.run(new Plan.PathCount(drawn.path(false), false, COUNT), false, END)),
             "seed " + seed);
       }
     }
@@ -202,7 +223,7 @@ class RandomPathsTest extends OnSmallShard {
     /** Gives the plan the rows in batches, all on their way to one destination. */
     List<Long> run(Plan plan, boolean withEnds, int shown) {
       Batch all =
-          new Batch(new int[WIDTH][], starts.length).with(START, starts).with(OTHER, others);
+          new Batch(new int[SLOTS][], starts.length).with(START, starts).with(OTHER, others);
       Batch input = withEnds ? all.with(END, ends) : all;
       Operator batches =
           (_, _, sink) ->
@@ -220,10 +241,10 @@ class RandomPathsTest extends OnSmallShard {
           Operators.compile(sequence)
               .run(
                   new TestRun(batchRows, Long.MAX_VALUE),
-                  Batch.unit(WIDTH),
+                  Batch.unit(SLOTS),
                   rows -> {
-                    for (int row = 0; row < rows.size(); row++) {
-                      output.add(pair(rows.value(OTHER, row), rows.value(shown, row)));
+                    long[] counts = RowCounts.of(rows, COUNT);
+ for (int row = 0; row < rows.size(); row++) { output.addAll(Collections.nCopies((int) counts[row], pair(rows.value(OTHER, row), rows.value(shown, row))));
                     }
                     return true;
                   }));

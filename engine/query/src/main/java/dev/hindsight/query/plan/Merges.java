@@ -2,7 +2,6 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Counts;
-import dev.hindsight.core.Release;
 import dev.hindsight.operators.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +27,7 @@ final class Merges {
 
   /** Whether the node that will run what is being built knows how to merge. */
   private boolean isKnown() {
-    return !builder.isInFragment() || sources.catalog().level() >= Release.THIRD_LEVEL;
+    return builder.runsAtThirdLevel();
   }
 
   private boolean mayMerge(Block block, RowDemand demand) {

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a block's parts again where repeats do not matter, so that a path from many starts is walked
+ * Cuts a block's parts again where rows may merge, so that a path from many starts is walked
  * once, and not once for each.
  *
  * <ul>
@@ -31,7 +31,7 @@ record WalkParts(
   private static final double PAIRS_WORTH_ROUNDS = 100;
 
   List<Part> recut(List<Part> parts, RowDemand demand) {
-    if (!demand.distinct() || block.isHuge() || block.draws() || !builder.runsAtThirdLevel()) {
+    if (!demand.allowsMerging() || block.isHuge() || block.draws() || !builder.runsAtThirdLevel()) {
       return parts;
     }
     for (int at = 0; at < parts.size(); at++) {
@@ -70,7 +70,7 @@ record WalkParts(
     }
 
     List<Choices.Move> goal =
-        others.stream().allMatch(other -> other.join() == null)
+        demand.distinct() && others.stream().allMatch(other -> other.join() == null)
             ? goal(walk, end, before, later, demand.live())
             : List.of();
     List<Part> recut = new ArrayList<>(cut(earlier, part.before()));
@@ -84,10 +84,9 @@ record WalkParts(
       return concat(recut, recut(cut(rest, before.after(block, whole)), demand));
     }
     Slots read = demand.live().plus(mentioned(later));
-    if (part.site() == null
-        || !part.mentioned(block).meets(part.before().possible())
-        || read.meets(Walks.start(item, move.method()))
-        || Walks.isLoose(walk, end, before, read)) {
+    // Where repeats do not matter, a loose end takes one step anywhere.
+    boolean gains = Walks.isLoose(walk, end, before, read) ? demand.counted() : !read.meets(Walks.start(item, move.method()));
+    if (part.site() == null || !part.mentioned(block).meets(part.before().possible()) || !gains) {
       return null;
     }
     recut.add(new Part(List.of(move), null, before));

@@ -38,10 +38,28 @@ record WalkPlans(PlanBuilder builder) {
       }
       return new Plan.Sequence(stages);
     }
+    stages.addAll(walked(walk, path, bound, demand));
+    return new Plan.Sequence(stages);
+  }
+
+  /** The stages that take rows from their starts to the path's other end. */
+  private List<Plan.Stage> walked(Operation.Walk walk, Algebra.Closure path, Bound bound, RowDemand demand) {
+    List<Plan.Stage> stages = new ArrayList<>();
     Slots unread = Slots.of(path.subject()).minus(demand.live()).minus(walk.graph());
-    boolean merges =
-        demand.distinct()
-            && !unread.isEmpty()
+    boolean countsEnds = Walks.isLoose(walk, path.object(), bound, demand.live());
+    if (demand.counted()
+        && path.transitive()
+        && bound.certain().containsAll(walk.graph())
+        && (countsEnds || (!unread.isEmpty() && Walks.isLoose(walk, path.object(), bound, Slots.NONE)))) {
+      Plan.Closure closure = closure(walk, path, bound, null, false);
+      stages.add(bindStart(closure, path, unread));
+      stages.add(uncounted(new Plan.PathCount(closure, !countsEnds, builder.merges().countSlot(demand)), closure.start()));
+      if (!countsEnds) {
+        stages.add(bindObject(closure, path));
+      }
+      return stages;
+    }
+    boolean merges = demand.distinct() && !unread.isEmpty()
             && !path.subject().equals(path.object())
             && builder.runsAtThirdLevel();
     boolean hasTwoEnds =
@@ -53,19 +71,23 @@ record WalkPlans(PlanBuilder builder) {
             ? builder.unplanned(() -> step(walk, path.to(), bound, ends(path)))
             : null;
     Plan.Closure closure = closure(walk, path, bound, stepBack, merges);
-    stages.add(
-        uncounted(
-            new Plan.Bind(closure.start(), builder.noted(path.subject())),
-            (merges ? unread : Slots.NONE).toArray()));
+    stages.add(bindStart(closure, path, merges ? unread : Slots.NONE));
     stages.add(uncounted(new Plan.Bind(closure.end(), builder.noted(path.object()))));
     stages.add(uncounted(closure, closure.start()));
-    stages.add(
-        uncounted(
-            path.object() instanceof Operand.Variable(int slot)
-                ? new Plan.Bind(slot, new Operand.Variable(closure.end()))
-                : new Plan.Sequence(List.of()),
-            closure.end()));
-    return new Plan.Sequence(stages);
+    stages.add(bindObject(closure, path));
+    return stages;
+  }
+
+  private Plan.Stage bindStart(Plan.Closure closure, Algebra.Closure path, Slots dropped) {
+    return uncounted(new Plan.Bind(closure.start(), builder.noted(path.subject())), dropped.toArray());
+  }
+
+  private static Plan.Stage bindObject(Plan.Closure closure, Algebra.Closure path) {
+    return uncounted(
+        path.object() instanceof Operand.Variable(int slot)
+            ? new Plan.Bind(slot, new Operand.Variable(closure.end()))
+            : new Plan.Sequence(List.of()),
+        closure.end());
   }
 
   /** Keeps the rows from which a walk leads to an end that a goal has a solution for. */
@@ -79,7 +101,7 @@ record WalkPlans(PlanBuilder builder) {
             List.of(
                 uncounted(new Plan.Bind(end, new Operand.Variable(closure.end()))),
                 uncounted(builder.exists(goal, builder.freshSlot(), true))));
-    stages.add(uncounted(new Plan.Bind(closure.start(), builder.noted(path.subject()))));
+    stages.add(bindStart(closure, path, Slots.NONE));
     stages.add(uncounted(new Plan.Reaches(closure, filter), closure.start()));
     return new Plan.Sequence(stages);
   }

@@ -232,6 +232,9 @@ class ProductsTest {
       SELECT * { ?a :in ?j FILTER NOT EXISTS { ?a :follows+/:mentions :drug } } => 1000
       SELECT * { ?a :in ?j MINUS { ?a :follows*/:mentions ?m } } => 999
       SELECT * { ?a :in ?j FILTER EXISTS { ?a :follows+ ?b FILTER(STR(?b) = 'urn:x:p9') } } => 9
+      SELECT (COUNT(*) AS ?n) { ?a :cites+ ?b } HAVING(COUNT(*) = 4000000) => 1
+      SELECT ?a { ?a :in ?j ; :follows+ ?b } GROUP BY ?a HAVING(COUNT(*) > 1000) => 1001
+      SELECT ?b { ?a :in ?j ; :follows+ ?b } GROUP BY ?b HAVING(COUNT(*) > 1000) => 1001
       SELECT * { ?a :cites+ ?a } => 2000
       SELECT * { ?a :follows+ ?a } => 0
       SELECT DISTINCT ?a { ?a :cites/:cites* ?a } => 2000
@@ -239,6 +242,11 @@ class ProductsTest {
       """)
   void aPathFromManyStartsIsWalkedOnce(String query, int rows) {
     assertWork(query, rows, 100 * PAPERS);
+  }
+
+  @Test
+  void aJoinThatBringsStartsInManyBatchesWalksOnce() {
+    assertWork("SELECT DISTINCT ?b { ?a :to ?c . ?c :to ?d . ?d :to+ ?b }", WEB, 50 * WEB);
   }
 
   @ParameterizedTest
