@@ -38,7 +38,7 @@ public final class Operators {
       case Plan.Minus(var right, var slots) -> minus(new HashJoinOperator(compile(right), slots));
       case Plan.Closure closure -> new ClosureOperator(closure);
       case Plan.Reaches reaches -> new ReachesOperator(reaches);
- case Plan.PathCount count -> new PathCountOperator(count);
+      case Plan.PathCount count -> new PathCountOperator(count);
       case Plan.ForEach(var slot, var parameter, var body) ->
           forEach(slot, parameter, compile(body));
       case Plan.Seeded(var body, var keys, var slots) ->

@@ -104,8 +104,12 @@ final class PathCountOperator implements Operator {
     boolean byEnd(Batch input, int[] starts, Sink sink) {
       long[] weights = RowCounts.of(input, plan.countSlot());
       Batch rows = input.without(path.start(), plan.countSlot(), plan.countSlot() + 1);
-      int[] slots = IntStream.range(0, rows.columns().length).filter(slot -> rows.column(slot) != null).toArray();
-      RowGroups groups = new RowGroups(new TupleSet(slots.length), rows.columns(slots), rows.size());
+      int[] slots =
+          IntStream.range(0, rows.columns().length)
+              .filter(slot -> rows.column(slot) != null)
+              .toArray();
+      RowGroups groups =
+          new RowGroups(new TupleSet(slots.length), rows.columns(slots), rows.size());
       long[][] sums = {new long[16]};
       Pairs pairs =
           new Pairs(
@@ -114,7 +118,8 @@ final class PathCountOperator implements Operator {
               0,
               sink,
               (left, nodes, _) ->
-                  RowCounts.with(graph.bind(left, path.end(), nodes), plan.countSlot(), sums[0], 0));
+                  RowCounts.with(
+                      graph.bind(left, path.end(), nodes), plan.countSlot(), sums[0], 0));
       int[] lanes = new int[search.lanes()];
       long[] laneWeights = new long[lanes.length];
       boolean wanted = true;
@@ -140,7 +145,9 @@ final class PathCountOperator implements Operator {
       return wanted && pairs.flush();
     }
 
-    /** Adds each lane's weight to the nodes that it reaches. Returns how many ends there are now. */
+    /**
+     * Adds each lane's weight to the nodes that it reaches. Returns how many ends there are now.
+     */
     private int addUp(int[] starts, long[] weights, int used, int before) {
       start(starts, used);
       long heavy = 0;

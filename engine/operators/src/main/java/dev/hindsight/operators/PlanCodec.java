@@ -64,7 +64,8 @@ public final class PlanCodec {
                   .ints(closure.carried()),
               closure.stepBack());
       case Plan.Reaches(var path, var goal) -> write(write(out.number(26), path), goal);
- case Plan.PathCount(var path, var bindsEnd, var countSlot) -> write(out.number(33), path).bool(bindsEnd).number(countSlot);
+      case Plan.PathCount(var path, var bindsEnd, var countSlot) ->
+          write(out.number(33), path).bool(bindsEnd).number(countSlot);
       case Plan.ForEach(var slot, var parameter, var body) ->
           write(out.number(11).number(slot).number(parameter), body);
       case Plan.Pipeline(var stages, _, long pinned) ->
@@ -148,7 +149,7 @@ public final class PlanCodec {
       case 10 -> closure(in, child, false);
       case 25 -> closure(in, child, true);
       case 26 -> new Plan.Reaches(transitive(child.get()), child.get());
- case 33 -> new Plan.PathCount(transitive(child.get()), in.bool(), in.natural());
+      case 33 -> new Plan.PathCount(transitive(child.get()), in.bool(), in.natural());
       case 11 -> new Plan.ForEach(in.natural(), in.below(MAX_PARAMETERS), child.get());
       case 12 -> new Plan.Group(child.get(), in.ints(), in.list(AlgebraCodec::readAggregate));
       case 13 ->

@@ -40,8 +40,8 @@ public enum Shortcut {
   /** A path whose end is only tested was followed back from the ends that pass. */
   PATH_TO_GOALS,
 
- /** The pairs that a path connects were counted without being listed. */
- COUNTED_PATH,
+  /** The pairs that a path connects were counted without being listed. */
+  COUNTED_PATH,
 
   /** A known value went to a pattern through the BIND that renames its variable. */
   RENAMED_VALUE,

@@ -75,7 +75,7 @@ final class Split {
       case Plan.Closure path ->
           isShareable(path.step()) && (path.stepBack() == null || isShareable(path.stepBack()));
       case Plan.Reaches(var path, var goal) -> isShareable(path) && isShareable(goal);
- case Plan.PathCount count -> isShareable(count.path());
+      case Plan.PathCount count -> isShareable(count.path());
       case Plan.External(Wrapper wrapper) -> isShareable(wrapper.plan());
       default -> false;
     };

@@ -26,8 +26,8 @@ class RandomPathsTest extends OnSmallShard {
   private static final int TO = 3;
   private static final int OTHER = 4;
   private static final int COUNT = 5;
- private static final int SLOTS = COUNT + 2;
- private static final int GRAPHS = 60;
+  private static final int SLOTS = COUNT + 2;
+  private static final int GRAPHS = 60;
 
   @Test
   void eachRowGetsEachOfItsEndsOnce() {
@@ -103,7 +103,10 @@ class RandomPathsTest extends OnSmallShard {
             sorted(drawn.run(new Plan.PathCount(drawn.path(false), true, COUNT), false, END)),
             "seed " + seed);
         assertEquals(
-            sorted(drawn.expectedEnds().stream().map(row -> row >>> Integer.SIZE << Integer.SIZE).toList()),
+            sorted(
+                drawn.expectedEnds().stream()
+                    .map(row -> row >>> Integer.SIZE << Integer.SIZE)
+                    .toList()),
             sorted(drawn.run(new Plan.PathCount(drawn.path(false), false, COUNT), false, END)),
             "seed " + seed);
       }
@@ -244,7 +247,11 @@ class RandomPathsTest extends OnSmallShard {
                   Batch.unit(SLOTS),
                   rows -> {
                     long[] counts = RowCounts.of(rows, COUNT);
- for (int row = 0; row < rows.size(); row++) { output.addAll(Collections.nCopies((int) counts[row], pair(rows.value(OTHER, row), rows.value(shown, row))));
+                    for (int row = 0; row < rows.size(); row++) {
+                      output.addAll(
+                          Collections.nCopies(
+                              (int) counts[row],
+                              pair(rows.value(OTHER, row), rows.value(shown, row))));
                     }
                     return true;
                   }));

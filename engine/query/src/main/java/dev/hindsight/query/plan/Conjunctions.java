@@ -69,7 +69,8 @@ final class Conjunctions {
       }
       // A walk that comes after all else that reads its start can merge the starts.
       Slots start = Walks.start(item, move.method()).minus(demand.live());
-      if (demand.allowsMerging() && !start.isEmpty()
+      if (demand.allowsMerging()
+          && !start.isEmpty()
           && mentioning(items, start) >>> at == 1
           && planned.certain().containsAll(start)) {
         after |= mentioning(items, start) & ~(1L << at);

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a block's parts again where rows may merge, so that a path from many starts is walked
- * once, and not once for each.
+ * Cuts a block's parts again where rows may merge, so that a path from many starts is walked once,
+ * and not once for each.
  *
  * <ul>
  *   <li>If the later steps only test the path's end, they become its <em>goal</em>, and form one
@@ -85,7 +85,10 @@ record WalkParts(
     }
     Slots read = demand.live().plus(mentioned(later));
     // Where repeats do not matter, a loose end takes one step anywhere.
-    boolean gains = Walks.isLoose(walk, end, before, read) ? demand.counted() : !read.meets(Walks.start(item, move.method()));
+    boolean gains =
+        Walks.isLoose(walk, end, before, read)
+            ? demand.counted()
+            : !read.meets(Walks.start(item, move.method()));
     if (part.site() == null || !part.mentioned(block).meets(part.before().possible()) || !gains) {
       return null;
     }

@@ -43,23 +43,30 @@ record WalkPlans(PlanBuilder builder) {
   }
 
   /** The stages that take rows from their starts to the path's other end. */
-  private List<Plan.Stage> walked(Operation.Walk walk, Algebra.Closure path, Bound bound, RowDemand demand) {
+  private List<Plan.Stage> walked(
+      Operation.Walk walk, Algebra.Closure path, Bound bound, RowDemand demand) {
     List<Plan.Stage> stages = new ArrayList<>();
     Slots unread = Slots.of(path.subject()).minus(demand.live()).minus(walk.graph());
     boolean countsEnds = Walks.isLoose(walk, path.object(), bound, demand.live());
     if (demand.counted()
         && path.transitive()
         && bound.certain().containsAll(walk.graph())
-        && (countsEnds || (!unread.isEmpty() && Walks.isLoose(walk, path.object(), bound, Slots.NONE)))) {
+        && (countsEnds
+            || (!unread.isEmpty() && Walks.isLoose(walk, path.object(), bound, Slots.NONE)))) {
       Plan.Closure closure = closure(walk, path, bound, null, false);
       stages.add(bindStart(closure, path, unread));
-      stages.add(uncounted(new Plan.PathCount(closure, !countsEnds, builder.merges().countSlot(demand)), closure.start()));
+      stages.add(
+          uncounted(
+              new Plan.PathCount(closure, !countsEnds, builder.merges().countSlot(demand)),
+              closure.start()));
       if (!countsEnds) {
         stages.add(bindObject(closure, path));
       }
       return stages;
     }
-    boolean merges = demand.distinct() && !unread.isEmpty()
+    boolean merges =
+        demand.distinct()
+            && !unread.isEmpty()
             && !path.subject().equals(path.object())
             && builder.runsAtThirdLevel();
     boolean hasTwoEnds =
@@ -79,7 +86,8 @@ record WalkPlans(PlanBuilder builder) {
   }
 
   private Plan.Stage bindStart(Plan.Closure closure, Algebra.Closure path, Slots dropped) {
-    return uncounted(new Plan.Bind(closure.start(), builder.noted(path.subject())), dropped.toArray());
+    return uncounted(
+        new Plan.Bind(closure.start(), builder.noted(path.subject())), dropped.toArray());
   }
 
   private static Plan.Stage bindObject(Plan.Closure closure, Algebra.Closure path) {

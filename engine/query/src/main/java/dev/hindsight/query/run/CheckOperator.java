@@ -17,6 +17,15 @@ final class CheckOperator implements Operator {
   /** Checking is never much dearer than fetching with no more than so many rows to a list. */
   private static final int ROWS_PER_LIST = 2;
 
+  /** What one run has seen. */
+  private static final class Seen {
+    /** Rows of earlier batches count too, or many small ones would never fetch a shared list. */
+    long rows;
+
+    /** Whether the one list is too long to remember, so that each batch would read it again. */
+    boolean isTooLong;
+  }
+
   private final RemoteOperator lists;
   private final RemoteOperator checks;
   private final int[] listKeys;
@@ -33,38 +42,30 @@ final class CheckOperator implements Operator {
 
   @Override
   public void prefetch(Run run, Batch input) {
-    if (listKeys.length == 0) {
+    if (listKeys.length == 0 && !(run.existing(this) instanceof Seen seen && seen.isTooLong)) {
       lists.prefetch(run, input);
     }
   }
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    // Rows of earlier batches count too, or many small ones would never fetch a shared list.
-    Progress progress = run.local(this, Progress::new);
-    progress.rows = (progress.listsAreLost ? 0 : progress.rows) + input.size();
-    if (!lists.hasAsked(run) && progress.rows <= ROWS_PER_LIST * (countLists(input) + 1L)) {
+    Seen seen = run.local(this, Seen::new);
+    seen.rows += input.size();
+    if (seen.isTooLong
+        || (!lists.hasAsked(run) && seen.rows <= ROWS_PER_LIST * (countLists(input) + 1L))) {
       return checks.run(run, input, sink);
     }
     boolean[] checked = {false};
-    Operator otherwise =
-        (own, rows, into) -> {
+    Operator checking =
+        (_, rows, output) -> {
           checked[0] = true;
-          return checks.run(own, rows, into);
+          return checks.run(run, rows, output);
         };
     boolean wanted =
         lists.runUnlessLonger(
-            (QueryRun) run, input, sink, (long) (entriesPerRow * progress.rows), otherwise);
-    progress.listsAreLost |= !checked[0] && !lists.hasAsked(run);
+            (QueryRun) run, input, sink, (long) (entriesPerRow * seen.rows), checking);
+    seen.isTooLong = listKeys.length == 0 && !checked[0] && !lists.hasAsked(run);
     return wanted;
-  }
-
-  /** The rows that one run could serve from fetched lists. */
-  private static final class Progress {
-    long rows;
-
-    /** Whether lists have proved too long to remember, so that each batch pays for its own. */
-    boolean listsAreLost;
   }
 
   private int countLists(Batch input) {

@@ -74,10 +74,10 @@ enum RewriteForm {
 
   PATHS_FROM_MANY(
       Set.of(Shortcut.MERGED_STARTS, Shortcut.PATH_TO_GOALS, Shortcut.COUNTED_PATH),
-"SELECT (%counting AS ?n) %from { %walks }",
-"SELECT ?a (COUNT(*) AS ?n) %from { ?a %edge ?b . ?b %path ?c } GROUP BY ?a",
-"SELECT ?a ?b (COUNT(*) AS ?n) %from { ?a %edge/%edge/%path ?b } GROUP BY ?a ?b",
-"SELECT ?g ?d (COUNT(*) AS ?n) %from { GRAPH ?g { %walks } } GROUP BY ?g ?d",
+      "SELECT (%counting AS ?n) %from { %walks }",
+      "SELECT ?a (COUNT(*) AS ?n) %from { ?a %edge ?b . ?b %path ?c } GROUP BY ?a",
+      "SELECT ?a ?b (COUNT(*) AS ?n) %from { ?a %edge/%edge/%path ?b } GROUP BY ?a ?b",
+      "SELECT ?g ?d (COUNT(*) AS ?n) %from { GRAPH ?g { %walks } } GROUP BY ?g ?d",
       "SELECT DISTINCT %var %from { %walks }",
       "SELECT DISTINCT ?c %from { %walks }",
       "SELECT DISTINCT ?a ?d %from { %walks %extra }",
