@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The binary form of a {@link Plan}: a tag, then the record's fields in order. */
 public final class PlanCodec {
   private static final int MAX_DEPTH = 500;
+ private static final int MAX_SLOTS = 1 << 20;
   private static final int MAX_PARAMETERS = 1 << 20;
 
   private PlanCodec() {}
@@ -246,7 +247,7 @@ public final class PlanCodec {
   private static Plan.Merging merging(Decoder in) {
     int countSlot = in.natural();
     boolean counted = in.bool();
-    List<int[]> readers = in.list(Decoder::ints);
+    List<int[]> readers = in.list(PlanCodec::slots);
     int[] variables = in.ints();
     double[] domains = new double[variables.length];
     Arrays.setAll(domains, _ -> in.real());
@@ -264,7 +265,16 @@ public final class PlanCodec {
 
   private static Plan.Member member(Plan plan, Decoder in) {
     return new Plan.Member(
-        plan, (int) in.signed(), in.ints(), in.ints(), in.ints(), in.number(), in.real());
+        plan, (int) in.signed(), slots(in), in.ints(), in.ints(), in.number(), in.real());
+  }
+
+  /** For slots that go into a set, which takes memory up to the highest. */
+  private static int[] slots(Decoder in) {
+    int[] slots = in.ints();
+    if (Arrays.stream(slots).anyMatch(slot -> slot < 0 || slot >= MAX_SLOTS)) {
+      throw Decoder.malformed("a variable's number");
+    }
+    return slots;
   }
 
   private static long rows(Decoder in) {
