@@ -276,6 +276,8 @@ final class RemoteOperator implements Operator {
     StepCounts counts = overlaps && answering > 1 ? new StepCounts(run, dispatch) : null;
     int[][] columns = new int[remote.tableSlots.length][total];
     int at = 0;
+    long countedBefore = keysCounted(run);
+    long keysSent = 0;
     for (int i = 0; i < pages.size(); i++) {
       int[] keys = memory.pending.get(i).keys();
 
@@ -284,10 +286,12 @@ final class RemoteOperator implements Operator {
         at += page.rows();
       }
 
-      // Replicas count a key once for each shard that got it.
-      run.count(dispatch.firstItem(), -keys.length, 0);
+      keysSent += keys.length;
     }
-    run.count(dispatch.firstItem(), memory.unreadKeys, 0);
+    // Each shard that got a key has counted it, unless its join began with another pattern.
+    long counted = keysCounted(run) - countedBefore;
+    long once = Math.round((double) counted / keysSent * memory.unreadKeys);
+    run.count(dispatch.firstItem(), once - counted, 0);
     memory.unreadKeys = 0;
     Batch rows = new Batch(columns, total);
     if (counts != null) {
@@ -302,6 +306,10 @@ final class RemoteOperator implements Operator {
     long bytes = JoinTable.bytes(columns.length, rows.size());
     memory.bytes += bytes;
     run.reserve(bytes);
+  }
+
+  private long keysCounted(Run run) {
+    return dispatch.firstItem() < 0 ? 0 : run.rowsIn()[dispatch.firstItem()];
   }
 
   /** Tells history if one store gave all the distinct rows, and others only some of them again. */
