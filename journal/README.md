@@ -49,6 +49,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [A lean engine](lean-engine.md) | Values and signatures are kept by id, the far side of a product is hashed, and repeated values in JSON are copied. |
 | [Round trips](round-trips.md) | Snapshots get a loop of their own; shared connections and cached replies lost. |
 | [Source selection](source-selection.md) | A store is skipped, and a result reused, only on a proof that holds while writes land. |
+| [Stars across stores](stars-across-stores.md) | A list of the subjects that stores share lets each answer a whole star for all the others. |
 | [Pushdown](pushdown.md) | Text filters, counts and the first rows of a sort are worked out in the shards. |
 | [Rewrites](rewrites.md) | The graph is a column, and subqueries start from their neighbours' keys. |
 | [Spilling](spilling.md) | Sorts, groups and `DISTINCT` all move to disk through one external sort. |

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The binary form of a {@link Plan}: a tag, then the record's fields in order. */
 public final class PlanCodec {
   private static final int MAX_DEPTH = 500;
- private static final int MAX_SLOTS = 1 << 20;
+  private static final int MAX_SLOTS = 1 << 20;
   private static final int MAX_PARAMETERS = 1 << 20;
 
   private PlanCodec() {}

@@ -10,6 +10,7 @@
  *   <li>The subject hashes to another shard: the catalog.
  *   <li>A filter of the shard's keys lacks this one: the gateway, where history says that it pays.
  *   <li>Another store that is asked holds all that this one says of the subject: the same.
+ *   <li>No other store has this subject, so its whole star can be asked at once: the same.
  * </ul>
  *
  * <p>Filters take 3 bytes a key, and at most 30% of the gateway's heap. Small writes keep them
