@@ -10,21 +10,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * The lists that a pattern has for the rows of a batch. One of its ends is the key, and the list is
  * what the other end may be. A list can be read, or values can be tested against it: by a probe
- * each, or through a bitmap if the rows that share the key will repay it.
+ * each, or through a bitmap if the rows that share the key repay it: its neighbours, or those anywhere in the run.
  */
 final class AdjacencyLists {
   // In nanoseconds, roughly.
   static final int READ_COST = 2;
   private static final int FILL_COST = 3;
   private static final int LEAST_FILL_COST = 30;
-  private static final int LEAST_PROBE_COST = 6;
-  private static final int MOST_PROBE_COST = 40;
+  private static final int NEW_BITMAP_COST = 150;
+  private static final int LEAST_PROBE_COST = 8;
+  private static final int MOST_PROBE_COST = 70;
   private static final int BATCHED_PROBE_COST = 15;
   private static final int SEEK_COST = 150;
 
+  /** A shorter list is searched as quickly as a bitmap that is not in the cache. */
+  private static final int LEAST_RECURRING = 12;
+
   private final ShardRun run;
   private final ShardView.Cursor cursor;
-  private final ListBitmaps.Held held;
+  private final ListBitmaps bitmaps;
+  private final ListBitmaps.Places places;
   private final int keyPlace;
   private final int[] ids;
   private final int size;
@@ -39,7 +44,9 @@ final class AdjacencyLists {
   // The list at hand, and the neighbouring rows that share it.
   private int firstRow;
   private int endRow;
+  private int key;
   private long name;
+  private ListBitmaps.Place place;
   private long length;
   private boolean isPrepared;
   private int nextIndex;
@@ -54,7 +61,9 @@ final class AdjacencyLists {
     this.run = run;
     this.keyPlace = keyPlace;
     this.cursor = cursor;
-    held = run.listBitmaps().of(pattern);
+    bitmaps = run.listBitmaps();
+    places = bitmaps.of(pattern);
+    place = places.shared;
     ids = pattern.constants(run);
     size = rows.size();
     constant = ids[keyPlace];
@@ -75,7 +84,7 @@ final class AdjacencyLists {
   }
 
   private void lookUp(int row) {
-    int key = keys == null ? constant : keys[row];
+    key = keys == null ? constant : keys[row];
     int end = keys == null ? size : row + 1;
     while (keys != null && end < size && keys[end] == key) {
       end++;
@@ -85,6 +94,7 @@ final class AdjacencyLists {
     ids[keyPlace] = key;
     ids[2 - keyPlace] = ANY;
     name = (long) ids[1] << Integer.SIZE | Integer.toUnsignedLong(keyPlace == 0 ? key : -key);
+    place = places.find(key, name);
     if (row >= preparedTo) {
       prepare(row);
     }
@@ -136,53 +146,61 @@ final class AdjacencyLists {
 
   /** What it costs a row to test so many values against the list at hand, beyond reading them. */
   long testCost(int row, long values) {
-    if (isInBitmap()) {
+    if (place.holds(name)) {
       return 0;
     }
     long byProbes = values * probeCost();
-    return repaysBitmap(byProbes * (endRow - row))
+    return repays(place, fillCost(), byProbes * (endRow - row))
         ? Math.min(byProbes, fillCost() / (endRow - row))
         : byProbes;
   }
 
-  /** Says that about so many values will be tested against the list at hand, which is not empty. */
-  void expectTests(long values) {
-    fillIfRepaid(values * probeCost());
+  /**
+   * Says that so many values will now be tested against the list at hand, which is not empty.
+   *
+   * @param rows how often about as many will be, this time included
+   */
+  void expectTests(long values, int rows) {
+    long byProbes = values * probeCost();
+    if (place.holds(name) || fills(place, fillCost(), byProbes * rows, byProbes) || length < LEAST_RECURRING) {
+      return;
+    }
+    ListBitmaps.Place own = places.forRecurring(key);
+    if (own != null && fills(own, NEW_BITMAP_COST + fillCost(), byProbes, byProbes)) {
+      place = own;
+    }
   }
 
   /**
-   * Whether the list at hand is now in the bitmap, for so many rows. If not, they must be looked up
+   * Whether the list at hand is now in a bitmap, for so many rows. If not, they must be looked up
    * by their own keys, and that counts toward filling it for later ones.
    */
   boolean fillsForBatch(int rows) {
     long byLookUps = (long) rows * (isBlockPrepared ? BATCHED_PROBE_COST : SEEK_COST);
-    fillIfRepaid(byLookUps);
-    held.spent += byLookUps;
-    return held.isFilled;
+    return place.holds(name) || fills(place, fillCost(), byLookUps, byLookUps);
   }
 
-  private void fillIfRepaid(long byProbes) {
-    if (held.list != name) {
-      held.list = name;
-      held.isFilled = false;
-      held.spent = 0;
+  /**
+   * Puts the list at hand into a place, if the probes so far and those ahead cost as much.
+   *
+   * @param atOnce the part of those that is spent now if it does not
+   */
+  private boolean fills(ListBitmaps.Place into, long cost, long ahead, long atOnce) {
+    into.turnTo(name);
+    if (!repays(into, cost, ahead)) {
+      into.spent += atOnce;
+      return false;
     }
-    if (!held.isFilled && repaysBitmap(byProbes)) {
-      long before = held.bitmap.bytes();
-      rewind();
-      held.bitmap.fill(read(held.bitmap.clear((int) length), (int) length));
-      held.isFilled = true;
-      run.listBitmaps().grew(held.bitmap.bytes() - before);
-    }
+    long before = into.bitmap.bytes();
+    rewind();
+    into.bitmap.fill(read(into.bitmap.clear((int) length), (int) length));
+    into.isFilled = true;
+    bitmaps.grew(into.bitmap.bytes() - before);
+    return true;
   }
 
-  private boolean isInBitmap() {
-    return held.list == name && held.isFilled;
-  }
-
-  private boolean repaysBitmap(long byProbes) {
-    return fillCost() <= byProbes + (held.list == name ? held.spent : 0)
-        && run.listBitmaps().hasRoom(held, length);
+  private boolean repays(ListBitmaps.Place into, long cost, long ahead) {
+    return cost <= ahead + (into.list == name ? into.spent : 0) && bitmaps.hasRoom(into, length);
   }
 
   private long fillCost() {
@@ -195,9 +213,9 @@ final class AdjacencyLists {
 
   /** Like {@link IdBitmap#select}, with the list at hand. The values must be bound. */
   int select(int[] values, int from, int to, int[] indexes, int at) {
-    if (isInBitmap()) {
+    if (place.holds(name)) {
       run.spend(to - from);
-      return held.bitmap.select(values, from, to, indexes, at);
+      return place.bitmap.select(values, from, to, indexes, at);
     }
     int end = at;
     for (int i = from; i < to; i++) {
@@ -205,7 +223,6 @@ final class AdjacencyLists {
       end += (isPrepared ? cursor.hasMatch(firstRow, values[i]) : isFound(values[i])) ? 1 : 0;
     }
     run.probed(isPrepared ? to - from : 0);
-    held.spent += (to - from) * probeCost();
     return end;
   }
 

@@ -241,6 +241,20 @@ final class ConjunctionMembers {
     return rivals;
   }
 
+  /** Those of a member's {@link #rivals} with which it can run as an {@link Intersection}. */
+  long intersected(int member, long placed) {
+    long partners = 0;
+    for (long rest = isPlain(member) ? rivals(member, placed) : 0; rest != 0; rest &= rest - 1) {
+      int other = Long.numberOfTrailingZeros(rest);
+      partners |= isPlain(other) ? 1L << other : 0;
+    }
+    return partners;
+  }
+
+  private boolean isPlain(int member) {
+    return operators[member] instanceof MatchOperator pattern && pattern.isPlain();
+  }
+
   /**
    * Rearranges an order of the last members, with their fan-outs, so that each pattern that has
    * {@link #rivals} is followed by one. The two then run as an {@link Intersection}.
@@ -251,10 +265,10 @@ final class ConjunctionMembers {
       placed &= ~(1L << member);
     }
     for (int at = 0; at + 2 < order.length; placed |= 1L << order[at++]) {
-      long rivals = rivals(order[at], placed);
+      long rivals = intersected(order[at], placed);
       for (int later = at + 1; rivals != 0 && later < order.length; later++) {
         int member = order[later];
-        if ((rivals >>> member & 1) != 0 && fresh(member, placed | 1L << order[at]) == 0) {
+        if ((rivals >>> member & 1) != 0) {
           double fanOut = fanOuts[later];
           System.arraycopy(order, at + 1, order, at + 2, later - at - 1);
           System.arraycopy(fanOuts, at + 1, fanOuts, at + 2, later - at - 1);

@@ -11,6 +11,9 @@ final class CostedPrefix {
   static final double NESTED_COST = 3;
   private static final double HASH_COST = 0.25;
 
+  /** Of a match that an {@link Intersection} reads and tests. */
+  private static final double INTERSECTED_COST = 0.15;
+
   /** A side that begins with fewer only looks cheap, as long as scouts miss the hub behind it. */
   private static final int LEAST_SIDE_MATCHES = 16;
 
@@ -31,6 +34,9 @@ final class CostedPrefix {
 
   /** The rows for which the next member must run at least. */
   private final double pending;
+
+  /** The patterns with which its last member may run as an {@link Intersection}. */
+  private final long rivals;
 
   /** With a side that is under way, as if a {@link SideJoin} will end it. */
   double cost;
@@ -83,6 +89,7 @@ final class CostedPrefix {
     rows = sum;
     made = sum;
     pending = sum;
+    rivals = 0;
     fanOut = 1;
     cost = 0;
   }
@@ -115,11 +122,14 @@ final class CostedPrefix {
             ? made
             : Math.min(
                 isLone ? read : made, scouts.inputRows() * distinct(members.live(placed), made));
-    pending = Math.min(rows, read);
+    // An intersection pays for both look-ups at its first pattern, and makes rows at its second.
+    boolean closes = (previous.rivals >>> member & 1) != 0;
+    rivals = previous.side == null && scouts.areAllAtHand() ? members.intersected(member, previous.placed) : 0;
+    pending = rivals != 0 ? 0 : Math.min(rows, read);
     cost =
         (previous.side == null ? previous.cost : previous.side.crossCost)
-            + joined * costPerRow
-            + read * MATCH_COST;
+            + joined * (closes ? 0 : rivals != 0 ? 3 * costPerRow : costPerRow)
+            + read * (rivals != 0 ? INTERSECTED_COST : MATCH_COST);
   }
 
   /** About how many different values the bound ones among some variables have together. */

@@ -17,11 +17,29 @@ final class IdBitmap {
   /** No less than the memory that each id of a large set takes. */
   static final int BYTES_PER_ID = 2 * (Integer.BYTES + MOST_BITS_PER_ID / Byte.SIZE);
 
-  private long[] words = new long[1];
-  private int[] ids = {};
+  private static final long[] NO_BITS = {0};
+  private static final int[] NO_IDS = {};
+
+  private final int cheapBitsPerId;
+  private long[] words = NO_BITS;
+  private int[] ids = NO_IDS;
   private int size;
   private int least;
   private int greatest;
+
+  private IdBitmap(int cheapBitsPerId) {
+    this.cheapBitsPerId = cheapBitsPerId;
+  }
+
+  /** One that is filled again and again, and so may spend a few kilobytes to be exact. */
+  static IdBitmap roomy() {
+    return new IdBitmap(CHEAP_BITS_PER_ID);
+  }
+
+  /** One of many. */
+  static IdBitmap tight() {
+    return new IdBitmap(0);
+  }
 
   long bytes() {
     return (long) Long.BYTES * words.length + (long) Integer.BYTES * ids.length;
@@ -55,10 +73,10 @@ final class IdBitmap {
     size = count;
     least = count == 0 ? 0 : own[0];
     greatest = count == 0 ? 0 : own[count - 1];
-    long cheap = Math.min(CHEAP_BITS - 1L, (long) CHEAP_BITS_PER_ID * count);
+    long cheap = Math.min(CHEAP_BITS - 1L, (long) cheapBitsPerId * count);
     long wanted = Math.min(greatest - least, Math.max(cheap, (long) MOST_BITS_PER_ID * count));
-    if (wanted >>> 6 >= words.length) {
-      words = new long[2 * Integer.highestOneBit((int) (wanted >>> 6))];
+    if (wanted >>> 6 >= words.length || words == NO_BITS) {
+      words = new long[2 * Integer.highestOneBit((int) (wanted >>> 6) | 1)];
     }
     long[] bits = words;
     for (int i = 0; i < count; i++) {
@@ -80,14 +98,13 @@ final class IdBitmap {
     }
     boolean isExact = (greatest - least) >>> 6 < bits.length;
     int kept = at;
+    int low = least;
+    int span = greatest - least;
     for (int i = at; i < end; i++) {
       int value = values[indexes[i]];
       indexes[kept] = indexes[i];
-      boolean isIn =
-          value >= least
-              && value <= greatest
-              && (isExact || Arrays.binarySearch(ids, 0, size, value) >= 0);
-      kept += isIn ? 1 : 0;
+      int isInRange = ~((value - low) | (span - (value - low)) | value) >>> 31;
+      kept += isExact || isInRange == 0 ? isInRange : ~Arrays.binarySearch(ids, 0, size, value) >>> 31;
     }
     return kept;
   }

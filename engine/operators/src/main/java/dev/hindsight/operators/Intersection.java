@@ -151,7 +151,7 @@ final class Intersection {
     AdjacencyLists read = readsFirst ? first : second;
     AdjacencyLists tested = readsFirst ? second : first;
     long left = readsFirst ? ofFirst : ofSecond;
-    tested.expectTests(left * (tested.endRow() - row));
+    tested.expectTests(left, tested.endRow() - row);
     if (values.length < Math.min(left, MOST_AT_A_TIME)) {
       values = new int[Math.clamp(2 * left, LEAST_AT_A_TIME, MOST_AT_A_TIME)];
       indexes = new int[values.length];

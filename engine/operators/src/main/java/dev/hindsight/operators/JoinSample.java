@@ -39,6 +39,10 @@ final class JoinSample {
     cursor = run.briefCursor();
   }
 
+  boolean areAllAtHand() {
+    return patternLocations == null;
+  }
+
   boolean maySideJoin(int member) {
     return (sides >>> member & 1) != 0;
   }

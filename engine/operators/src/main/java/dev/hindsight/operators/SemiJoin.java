@@ -83,7 +83,7 @@ final class SemiJoin {
     int count = 0;
     for (int row = 0; row < rows.size(); row = lists.endRow()) {
       if (lists.moveTo(row) > 0) {
-        lists.expectTests(lists.endRow() - row);
+        lists.expectTests(lists.endRow() - row, 1);
         count = lists.select(values, row, lists.endRow(), kept, count);
       }
     }

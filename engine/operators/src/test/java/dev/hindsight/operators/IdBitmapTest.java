@@ -13,10 +13,10 @@ class IdBitmapTest {
   @Test
   void eachSetReplacesTheLastAndIdsThatShareABitAreToldApart() {
     Random random = new Random(Long.getLong("seed", 1));
-    IdBitmap bitmap = new IdBitmap();
+    IdBitmap bitmap = IdBitmap.roomy();
     int[] before = {};
     for (int round = 0; round < 2000; round++) {
-      bitmap = round % 10 == 0 ? new IdBitmap() : bitmap;
+      bitmap = round % 10 > 0 ? bitmap : round % 20 == 0 ? IdBitmap.roomy() : IdBitmap.tight();
       int least = 1 + random.nextInt(1 << 30);
       int[] ids =
           random
