@@ -161,6 +161,11 @@ final class ConjunctionMembers {
     return requireNonNull(plan.merging());
   }
 
+  /** Whether a step may give one row with a count, in place of equal ones. */
+  boolean mayCount() {
+    return components != null && isCounted() && merging().leastRows() != Integer.MAX_VALUE;
+  }
+
   boolean isCounted() {
     return merging().counted();
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Closes a cycle: binds a variable from the lists of two patterns at once. For each row it reads
  * one list and tests the values against the other, whichever way is cheaper. So a row costs no more
  * than a probe for each value of its shorter list, and no row is made for a value that only one
- * list has.
+ * list has. Where rows carry counts and nothing reads the variable, only the size is given.
  */
 final class Intersection {
   private static final int MOST_AT_A_TIME = 1024;
@@ -31,11 +31,17 @@ final class Intersection {
   private final MatchOperator pattern;
   private final int[] dead;
   private final boolean oneIsEnough;
+
+  /** Where rows carry the number of their values, in place of the values; or none. */
+  private final int countSlot;
+
   private final AdjacencyLists first;
   private final AdjacencyLists second;
   private int[] values = {};
   private int[] indexes = {};
   private Matches matches;
+  private long[] sizes = {};
+  private long results;
   private long testedSincePush;
 
   // The rows that the first pattern alone would have given: in all, and as far as the run knows.
@@ -55,6 +61,7 @@ final class Intersection {
     dead = Arrays.copyOf(step.dead(), step.dead().length + closing.dead().length);
     System.arraycopy(closing.dead(), 0, dead, step.dead().length, closing.dead().length);
     oneIsEnough = needsOneMatch(closing, slot);
+    countSlot = members.mayCount() && isDead(closing, slot) ? members.merging().countSlot() : NO_SLOT;
     matches = pattern.matches(run, rows, dead);
   }
 
@@ -80,7 +87,11 @@ final class Intersection {
   }
 
   private static boolean needsOneMatch(JoinStep closing, int slot) {
-    return closing.needsOneMatch() && IntStream.of(closing.dead()).anyMatch(dead -> dead == slot);
+    return closing.needsOneMatch() && isDead(closing, slot);
+  }
+
+  private static boolean isDead(JoinStep closing, int slot) {
+    return IntStream.of(closing.dead()).anyMatch(dead -> dead == slot);
   }
 
   private AdjacencyLists listsOf(MatchOperator own, int slot) {
@@ -109,11 +120,11 @@ final class Intersection {
   }
 
   /** History hears of both steps as if one had followed the other. */
-  private void count(long between, long results) {
+  private void count(long between, long closed) {
     run.count(step.counter(), 0, between);
-    run.count(closing.counter(), between, results);
+    run.count(closing.counter(), between, closed);
     countedMatches += between;
-    countedResults += results;
+    countedResults += closed;
   }
 
   /** Like {@link MatchOperator#join}. A row counts against the allowance with its shorter list. */
@@ -172,7 +183,12 @@ final class Intersection {
 
   /** Takes the values that were found, of so many that were tested. */
   private boolean add(int row, int tested, int found, Sink sink) {
-    int end = oneIsEnough ? Math.min(1, found) : found;
+    int end = oneIsEnough || countSlot != NO_SLOT ? Math.min(1, found) : found;
+    results += oneIsEnough ? end : found;
+    if (countSlot != NO_SLOT && found > 0) {
+      sizes = matches.count() < sizes.length ? sizes : Arrays.copyOf(sizes, 2 * sizes.length + LEAST_AT_A_TIME);
+      sizes[matches.count()] = oneIsEnough ? 1 : found;
+    }
     for (int at = 0; at < end; ) {
       at = matches.add(row, values, indexes, at, end);
       if (matches.room() == 0 && !push(sink)) {
@@ -185,12 +201,16 @@ final class Intersection {
 
   private boolean push(Sink sink) {
     testedSincePush = 0;
-    count(firstMatches - countedMatches, matches.count());
+    count(firstMatches - countedMatches, results - countedResults);
     if (matches.count() == 0) {
       return true;
     }
     Batch output = matches.take();
     matches = pattern.matches(run, rows, dead);
+    if (countSlot != NO_SLOT) {
+      run.took(Shortcut.INTERSECTION_SIZES);
+      output = RowCounts.multiplied(output, countSlot, sizes);
+    }
     run.passed(output.size());
     long bytes = run.reserveNewColumns(rows, output);
     boolean wanted = sink.accept(output);

@@ -14,6 +14,9 @@ public enum Shortcut {
   /** A cycle was closed by intersecting two lists. */
   INTERSECTION,
 
+  /** Only the sizes of such intersections were taken. */
+  INTERSECTION_SIZES,
+
   /** Rows that share one end of a pattern had the other tested against its one list. */
   SEMI_JOIN,
 
