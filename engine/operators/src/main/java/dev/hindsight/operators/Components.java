@@ -224,8 +224,9 @@ record Components(ConjunctionMembers members) {
     long placed = first;
     for (int at = from; at < to && worth < MOST_WORTH; placed |= 1L << order[at++]) {
       int member = order[at];
+      boolean closes = at > from && (members.intersected(order[at - 1], placed & ~(1L << order[at - 1])) >>> member & 1) != 0;
       worth +=
-          rows
+          (closes ? CostedPrefix.INTERSECTED_COST * rows : rows)
               * (members.operators[member] instanceof MatchOperator
                       || members.inlineRows(member) > 0
                   ? 1

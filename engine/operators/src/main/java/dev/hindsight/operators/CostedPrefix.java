@@ -12,7 +12,7 @@ final class CostedPrefix {
   private static final double HASH_COST = 0.25;
 
   /** Of a match that an {@link Intersection} reads and tests. */
-  private static final double INTERSECTED_COST = 0.15;
+  static final double INTERSECTED_COST = 0.15;
 
   /** A side that begins with fewer only looks cheap, as long as scouts miss the hub behind it. */
   private static final int LEAST_SIDE_MATCHES = 16;

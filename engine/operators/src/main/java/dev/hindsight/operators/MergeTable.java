@@ -134,7 +134,8 @@ final class MergeTable {
       payoff.found(
           to - done - (tuples.size() - before),
           to - done,
-          requireNonNull(step.factoring()).worth());
+          requireNonNull(step.factoring()).worth(),
+          0);
       done = to;
     } while (done < numbers.length && payoff.skip(numbers.length - done) == 0);
     if (merging.counted()) {
