@@ -144,9 +144,31 @@ final class AdjacencyLists {
     return count;
   }
 
+  /**
+   * The lists of some neighbouring rows, to be read at once: from the row at hand, and for as long as
+   * each is prepared and no longer than a limit. Null unless it has several.
+   */
+  ShardView.@Nullable Stretch stretch(int row, int end, long longest, long mostValues) {
+    int values = 0;
+    int next = row;
+    for (int own; isBlockPrepared && next < end && (own = cursor.matchesOf(next)) >= 0 && own <= longest && values + own <= mostValues; next++) {
+      values += own;
+    }
+    return next - row > 1 ? cursor.stretch(row, false, values) : null;
+  }
+
+  /** The longest list that is better read than probed for each value of another. */
+  static long longestRead(long other) {
+    return other * LEAST_PROBE_COST / READ_COST + MOST_PROBE_COST / READ_COST;
+  }
+
+  boolean isInBitmap() {
+    return place.holds(name);
+  }
+
   /** What it costs a row to test so many values against the list at hand, beyond reading them. */
   long testCost(int row, long values) {
-    if (place.holds(name)) {
+    if (isInBitmap()) {
       return 0;
     }
     long byProbes = values * probeCost();
@@ -162,7 +184,7 @@ final class AdjacencyLists {
    */
   void expectTests(long values, int rows) {
     long byProbes = values * probeCost();
-    if (place.holds(name) || fills(place, fillCost(), byProbes * rows, byProbes) || length < LEAST_RECURRING) {
+    if (isInBitmap() || fills(place, fillCost(), byProbes * rows, byProbes) || length < LEAST_RECURRING) {
       return;
     }
     ListBitmaps.Place own = places.forRecurring(key);
@@ -177,7 +199,7 @@ final class AdjacencyLists {
    */
   boolean fillsForBatch(int rows) {
     long byLookUps = (long) rows * (isBlockPrepared ? BATCHED_PROBE_COST : SEEK_COST);
-    return place.holds(name) || fills(place, fillCost(), byLookUps, byLookUps);
+    return isInBitmap() || fills(place, fillCost(), byLookUps, byLookUps);
   }
 
   /**
@@ -213,7 +235,7 @@ final class AdjacencyLists {
 
   /** Like {@link IdBitmap#select}, with the list at hand. The values must be bound. */
   int select(int[] values, int from, int to, int[] indexes, int at) {
-    if (place.holds(name)) {
+    if (isInBitmap()) {
       run.spend(to - from);
       return place.bitmap.select(values, from, to, indexes, at);
     }

@@ -4,6 +4,7 @@ import static dev.hindsight.operators.MatchOperator.NO_SLOT;
 import static dev.hindsight.operators.MatchOperator.STOPPED;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class Intersection {
   /** Rare results wait for no more than so many batches of values, since a few may be enough. */
   private static final int BATCHES_BETWEEN_PUSHES = 32;
 
+  /** A pattern with fewer matches for a row is quicker read whole, and its rival looked up. */
+  private static final double LEAST_FAN_OUT = 1.25;
+
   private final ShardRun run;
   private final Batch rows;
   private final JoinStep step;
@@ -39,6 +43,7 @@ final class Intersection {
   private final AdjacencyLists second;
   private int[] values = {};
   private int[] indexes = {};
+  private int[] origins = {};
   private Matches matches;
   private long[] sizes = {};
   private long results;
@@ -73,6 +78,9 @@ final class Intersection {
       ShardRun run, ConjunctionMembers members, JoinStep step, Batch rows) {
     JoinStep closing = step.next();
     if (closing == null || (step.rivals() >>> closing.member() & 1) == 0 || run.announces()) {
+      return null;
+    }
+    if ((step.fanOut() > 0 ? step.fanOut() : members.guess(step.member(), step.placed())) < LEAST_FAN_OUT) {
       return null;
     }
     int slot = openEnd((MatchOperator) members.operators[step.member()], rows);
@@ -148,30 +156,47 @@ final class Intersection {
         }
       }
       firstMatches += ofFirst;
-      if (shorter > 0 && !intersect(row, ofFirst, ofSecond, sink)) {
+      if (shorter == 0) {
+        continue;
+      }
+      boolean readsFirst =
+          AdjacencyLists.READ_COST * ofFirst + second.testCost(row, ofFirst)
+              <= AdjacencyLists.READ_COST * ofSecond + first.testCost(row, ofSecond);
+      AdjacencyLists read = readsFirst ? first : second;
+      AdjacencyLists tested = readsFirst ? second : first;
+      long length = readsFirst ? ofFirst : ofSecond;
+      tested.expectTests(length, tested.endRow() - row);
+      ShardView.Stretch stretch =
+          tested.endRow() - row > 1 && tested.isInBitmap()
+              ? read.stretch(
+                  row,
+                  tested.endRow(),
+                  Math.min(LONG_LIST, AdjacencyLists.longestRead(ofFirst + ofSecond - length)),
+                  watch == null ? MOST_AT_A_TIME : Math.min(MOST_AT_A_TIME, allowed - expected))
+              : null;
+      if (stretch == null ? !intersect(row, read, length, tested, sink) : !intersect(stretch, tested, sink)) {
         return STOPPED;
+      }
+      if (stretch != null) {
+        // It may end with empty lists past the rows that share the bitmap.
+        int others = Math.min(stretch.endRow(), tested.endRow()) - row - 1;
+        firstMatches += readsFirst ? stretch.mostMatches() - length : ofFirst * others;
+        expected += Math.min(stretch.mostMatches() - length, (ofFirst + ofSecond - length) * others);
+        row += others;
       }
     }
     return push(sink) ? row : STOPPED;
   }
 
-  private boolean intersect(int row, long ofFirst, long ofSecond, Sink sink) {
-    boolean readsFirst =
-        AdjacencyLists.READ_COST * ofFirst + second.testCost(row, ofFirst)
-            <= AdjacencyLists.READ_COST * ofSecond + first.testCost(row, ofSecond);
-    AdjacencyLists read = readsFirst ? first : second;
-    AdjacencyLists tested = readsFirst ? second : first;
-    long left = readsFirst ? ofFirst : ofSecond;
-    tested.expectTests(left, tested.endRow() - row);
-    if (values.length < Math.min(left, MOST_AT_A_TIME)) {
-      values = new int[Math.clamp(2 * left, LEAST_AT_A_TIME, MOST_AT_A_TIME)];
-      indexes = new int[values.length];
-    }
+  /** Tests one row's list. */
+  private boolean intersect(int row, AdjacencyLists read, long length, AdjacencyLists tested, Sink sink) {
+    makeRoom(length);
     read.rewind();
+    long left = length;
     for (int count = values.length; left > 0 && count == values.length; left -= count) {
       count = read.read(values, values.length);
       int found = tested.select(values, 0, count, indexes, 0);
-      if (!add(row, count, found, sink)) {
+      if (!add(row, 0, found, sink) || !pushIfDue(count, sink)) {
         return false;
       }
       if (found > 0 && oneIsEnough) {
@@ -181,20 +206,51 @@ final class Intersection {
     return true;
   }
 
-  /** Takes the values that were found, of so many that were tested. */
-  private boolean add(int row, int tested, int found, Sink sink) {
-    int end = oneIsEnough || countSlot != NO_SLOT ? Math.min(1, found) : found;
-    results += oneIsEnough ? end : found;
-    if (countSlot != NO_SLOT && found > 0) {
-      sizes = matches.count() < sizes.length ? sizes : Arrays.copyOf(sizes, 2 * sizes.length + LEAST_AT_A_TIME);
-      sizes[matches.count()] = oneIsEnough ? 1 : found;
+  /** Tests the lists of neighbouring rows against the one bitmap that they share. */
+  private boolean intersect(ShardView.Stretch stretch, AdjacencyLists tested, Sink sink) {
+    makeRoom(stretch.mostMatches());
+    int count = stretch.read(values, origins, 0);
+    run.scanned(stretch);
+    int found = tested.select(values, 0, count, indexes, 0);
+    for (int from = 0, to = 0; from < found; from = to) {
+      int row = origins[indexes[from]];
+      while (to < found && origins[indexes[to]] == row) {
+        to++;
+      }
+      if (!add(row, from, to, sink)) {
+        return false;
+      }
     }
-    for (int at = 0; at < end; ) {
+    return pushIfDue(count, sink);
+  }
+
+  private void makeRoom(long wanted) {
+    if (values.length < Math.min(wanted, MOST_AT_A_TIME)) {
+      values = new int[Math.clamp(2 * wanted, LEAST_AT_A_TIME, MOST_AT_A_TIME)];
+      indexes = new int[values.length];
+      origins = new int[values.length];
+    }
+  }
+
+  /** Gives a row the values at a range of the indexes. */
+  private boolean add(int row, int from, int to, Sink sink) {
+    int end = oneIsEnough || countSlot != NO_SLOT ? Math.min(from + 1, to) : to;
+    int size = (oneIsEnough ? end : to) - from;
+    results += size;
+    if (countSlot != NO_SLOT && size > 0) {
+      sizes = matches.count() < sizes.length ? sizes : Arrays.copyOf(sizes, 2 * sizes.length + LEAST_AT_A_TIME);
+      sizes[matches.count()] = size;
+    }
+    for (int at = from; at < end; ) {
       at = matches.add(row, values, indexes, at, end);
       if (matches.room() == 0 && !push(sink)) {
         return false;
       }
     }
+    return true;
+  }
+
+  private boolean pushIfDue(int tested, Sink sink) {
     testedSincePush += tested;
     return testedSincePush < (long) BATCHES_BETWEEN_PUSHES * run.batchRows() || push(sink);
   }
