@@ -84,7 +84,7 @@ final class BranchCounts {
     int[] numbers = new int[rows.size()];
     known.expect(numbers.length / 2).addAll(rows.columns(keys), 0, numbers.length, numbers);
     int fresh = known.size() - first;
-    payoff.found(numbers.length - fresh, numbers.length, unread.worth(), known.size());
+    payoff.found(numbers.length - fresh, numbers.length, unread.worth(), known.hashed());
     run.passed(numbers.length);
     run.reserve(JoinTable.bytes(keys.length + 2, fresh));
     if (fresh > 0) {

@@ -135,7 +135,7 @@ final class MergeTable {
           to - done - (tuples.size() - before),
           to - done,
           requireNonNull(step.factoring()).worth(),
-          tuples.size());
+          tuples.hashed());
       done = to;
     } while (done < numbers.length && payoff.skip(numbers.length - done) == 0);
     if (merging.counted()) {

@@ -8,7 +8,7 @@ final class Payoff {
   /** What hashing a row costs, in index look-ups. */
   private static final double SEARCH_COST = 0.5;
 
-  /** And once the table has left the processor's cache, with its growth. */
+  /** What it costs in a table that has left the processor's cache, with that table's growth. */
   private static final double FAR_SEARCH_COST = 2.5;
 
   private static final int MOST_CACHED = 1 << 14;
@@ -25,9 +25,9 @@ final class Payoff {
     return skipped;
   }
 
-  /** Hears of the repeats among some rows, each of which saves so many look-ups, in a table of a size. */
-  void found(int repeats, int rows, double worth, int size) {
-    double searchCost = size > MOST_CACHED ? FAR_SEARCH_COST : SEARCH_COST;
+  /** Hears of the repeats among some rows, each of which saves so many look-ups, in a table that has hashed so many. */
+  void found(int repeats, int rows, double worth, int hashed) {
+    double searchCost = hashed > MOST_CACHED ? FAR_SEARCH_COST : SEARCH_COST;
     searched += rows;
     skipping = repeats * worth < rows * searchCost ? SKIPPED_PER_SEARCHED * searched : 0;
   }

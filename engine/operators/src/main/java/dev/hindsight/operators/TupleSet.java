@@ -175,6 +175,11 @@ public final class TupleSet {
         : buckets[bucketOf(source, row)] - 1;
   }
 
+  /** How many of its tuples it finds by their hashes. */
+  int hashed() {
+    return hashed;
+  }
+
   public int size() {
     return size;
   }
