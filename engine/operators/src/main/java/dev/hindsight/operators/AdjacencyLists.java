@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The lists that a pattern has for the rows of a batch. One of its ends is the key, and the list is
  * what the other end may be. A list can be read, or values can be tested against it: by a probe
- * each, or through a bitmap if the rows that share the key repay it: its neighbours, or those anywhere in the run.
+ * each, or through a bitmap if the rows that share the key repay it: its neighbours, or those
+ * anywhere in the run.
  */
 final class AdjacencyLists {
   // In nanoseconds, roughly.
@@ -145,13 +146,19 @@ final class AdjacencyLists {
   }
 
   /**
-   * The lists of some neighbouring rows, to be read at once: from the row at hand, and for as long as
-   * each is prepared and no longer than a limit. Null unless it has several.
+   * The lists of some neighbouring rows, to be read at once: from the row at hand, and for as long
+   * as each is prepared and no longer than a limit. Null unless it has several.
    */
   ShardView.@Nullable Stretch stretch(int row, int end, long longest, long mostValues) {
     int values = 0;
     int next = row;
-    for (int own; isBlockPrepared && next < end && (own = cursor.matchesOf(next)) >= 0 && own <= longest && values + own <= mostValues; next++) {
+    for (int own;
+        isBlockPrepared
+            && next < end
+            && (own = cursor.matchesOf(next)) >= 0
+            && own <= longest
+            && values + own <= mostValues;
+        next++) {
       values += own;
     }
     return next - row > 1 ? cursor.stretch(row, false, values) : null;
@@ -184,7 +191,9 @@ final class AdjacencyLists {
    */
   void expectTests(long values, int rows) {
     long byProbes = values * probeCost();
-    if (isInBitmap() || fills(place, fillCost(), byProbes * rows, byProbes) || length < LEAST_RECURRING) {
+    if (isInBitmap()
+        || fills(place, fillCost(), byProbes * rows, byProbes)
+        || length < LEAST_RECURRING) {
       return;
     }
     ListBitmaps.Place own = places.forRecurring(key);

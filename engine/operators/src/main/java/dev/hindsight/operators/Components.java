@@ -224,7 +224,11 @@ record Components(ConjunctionMembers members) {
     long placed = first;
     for (int at = from; at < to && worth < MOST_WORTH; placed |= 1L << order[at++]) {
       int member = order[at];
-      boolean closes = at > from && (members.intersected(order[at - 1], placed & ~(1L << order[at - 1])) >>> member & 1) != 0;
+      boolean closes =
+          at > from
+              && (members.intersected(order[at - 1], placed & ~(1L << order[at - 1])) >>> member
+                      & 1)
+                  != 0;
       worth +=
           (closes ? CostedPrefix.INTERSECTED_COST * rows : rows)
               * (members.operators[member] instanceof MatchOperator

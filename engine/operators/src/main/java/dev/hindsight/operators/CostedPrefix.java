@@ -124,7 +124,10 @@ final class CostedPrefix {
                 isLone ? read : made, scouts.inputRows() * distinct(members.live(placed), made));
     // An intersection pays for both look-ups at its first pattern, and makes rows at its second.
     boolean closes = (previous.rivals >>> member & 1) != 0;
-    rivals = previous.side == null && scouts.areAllAtHand() ? members.intersected(member, previous.placed) : 0;
+    rivals =
+        previous.side == null && scouts.areAllAtHand()
+            ? members.intersected(member, previous.placed)
+            : 0;
     pending = rivals != 0 ? 0 : Math.min(rows, read);
     cost =
         (previous.side == null ? previous.cost : previous.side.crossCost)

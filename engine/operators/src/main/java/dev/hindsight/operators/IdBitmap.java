@@ -104,7 +104,8 @@ final class IdBitmap {
       int value = values[indexes[i]];
       indexes[kept] = indexes[i];
       int isInRange = ~((value - low) | (span - (value - low)) | value) >>> 31;
-      kept += isExact || isInRange == 0 ? isInRange : ~Arrays.binarySearch(ids, 0, size, value) >>> 31;
+      kept +=
+          isExact || isInRange == 0 ? isInRange : ~Arrays.binarySearch(ids, 0, size, value) >>> 31;
     }
     return kept;
   }

@@ -66,7 +66,8 @@ final class Intersection {
     dead = Arrays.copyOf(step.dead(), step.dead().length + closing.dead().length);
     System.arraycopy(closing.dead(), 0, dead, step.dead().length, closing.dead().length);
     oneIsEnough = needsOneMatch(closing, slot);
-    countSlot = members.mayCount() && isDead(closing, slot) ? members.merging().countSlot() : NO_SLOT;
+    countSlot =
+        members.mayCount() && isDead(closing, slot) ? members.merging().countSlot() : NO_SLOT;
     matches = pattern.matches(run, rows, dead);
   }
 
@@ -80,7 +81,8 @@ final class Intersection {
     if (closing == null || (step.rivals() >>> closing.member() & 1) == 0 || run.announces()) {
       return null;
     }
-    if ((step.fanOut() > 0 ? step.fanOut() : members.guess(step.member(), step.placed())) < LEAST_FAN_OUT) {
+    if ((step.fanOut() > 0 ? step.fanOut() : members.guess(step.member(), step.placed()))
+        < LEAST_FAN_OUT) {
       return null;
     }
     int slot = openEnd((MatchOperator) members.operators[step.member()], rows);
@@ -174,14 +176,17 @@ final class Intersection {
                   Math.min(LONG_LIST, AdjacencyLists.longestRead(ofFirst + ofSecond - length)),
                   watch == null ? MOST_AT_A_TIME : Math.min(MOST_AT_A_TIME, allowed - expected))
               : null;
-      if (stretch == null ? !intersect(row, read, length, tested, sink) : !intersect(stretch, tested, sink)) {
+      if (stretch == null
+          ? !intersect(row, read, length, tested, sink)
+          : !intersect(stretch, tested, sink)) {
         return STOPPED;
       }
       if (stretch != null) {
         // It may end with empty lists past the rows that share the bitmap.
         int others = Math.min(stretch.endRow(), tested.endRow()) - row - 1;
         firstMatches += readsFirst ? stretch.mostMatches() - length : ofFirst * others;
-        expected += Math.min(stretch.mostMatches() - length, (ofFirst + ofSecond - length) * others);
+        expected +=
+            Math.min(stretch.mostMatches() - length, (ofFirst + ofSecond - length) * others);
         row += others;
       }
     }
@@ -189,7 +194,8 @@ final class Intersection {
   }
 
   /** Tests one row's list. */
-  private boolean intersect(int row, AdjacencyLists read, long length, AdjacencyLists tested, Sink sink) {
+  private boolean intersect(
+      int row, AdjacencyLists read, long length, AdjacencyLists tested, Sink sink) {
     makeRoom(length);
     read.rewind();
     long left = length;
@@ -238,7 +244,10 @@ final class Intersection {
     int size = (oneIsEnough ? end : to) - from;
     results += size;
     if (countSlot != NO_SLOT && size > 0) {
-      sizes = matches.count() < sizes.length ? sizes : Arrays.copyOf(sizes, 2 * sizes.length + LEAST_AT_A_TIME);
+      sizes =
+          matches.count() < sizes.length
+              ? sizes
+              : Arrays.copyOf(sizes, 2 * sizes.length + LEAST_AT_A_TIME);
       sizes[matches.count()] = size;
     }
     for (int at = from; at < end; ) {

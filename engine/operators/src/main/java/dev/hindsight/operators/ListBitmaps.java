@@ -64,7 +64,8 @@ final class ListBitmaps {
     /** The empty place in which a key's probes add up, if there is one. */
     @Nullable Place forRecurring(int key) {
       if (recurring.length == 0) {
-        if (++probingRows < LEAST_PROBING_ROWS || bytes + RECURRING_KEYS * PLACE_BYTES > mostBytes) {
+        if (++probingRows < LEAST_PROBING_ROWS
+            || bytes + RECURRING_KEYS * PLACE_BYTES > mostBytes) {
           return null;
         }
         recurring = new Place[RECURRING_KEYS];
@@ -93,7 +94,8 @@ final class ListBitmaps {
 
   /** Whether a list of so many ids may go into a place. */
   boolean hasRoom(Place place, long ids) {
-    return ids <= MOST_IDS && bytes - place.bitmap.bytes() + ids * IdBitmap.BYTES_PER_ID <= mostBytes;
+    return ids <= MOST_IDS
+        && bytes - place.bitmap.bytes() + ids * IdBitmap.BYTES_PER_ID <= mostBytes;
   }
 
   void grew(long by) {

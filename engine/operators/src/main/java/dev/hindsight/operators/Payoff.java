@@ -25,7 +25,10 @@ final class Payoff {
     return skipped;
   }
 
-  /** Hears of the repeats among some rows, each of which saves so many look-ups, in a table that has hashed so many. */
+  /**
+   * Hears of the repeats among some rows, each of which saves so many look-ups, in a table that has
+   * hashed so many.
+   */
   void found(int repeats, int rows, double worth, int hashed) {
     double searchCost = hashed > MOST_CACHED ? FAR_SEARCH_COST : SEARCH_COST;
     searched += rows;

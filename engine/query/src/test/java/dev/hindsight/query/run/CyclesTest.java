@@ -7,7 +7,9 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Shortcut;
+import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
+import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.Queries;
@@ -100,6 +102,41 @@ class CyclesTest {
       check(federation, federation.catalog(), Query.ALL_STORES, "FROM <urn:store:s0>", first);
       assertTrue(federation.timesTaken(Shortcut.INTERSECTION) > 0);
       assertTrue(federation.timesTaken(Shortcut.SEMI_JOIN) > 0);
+    }
+  }
+
+  /** No two neighbouring reports need share a drug, but there are few drugs. */
+  @Test
+  void listsWhoseKeysRecurAreReadOnceAndNotProbed(@TempDir Path folder) {
+    int reports = 3000;
+    int reactions = 6;
+    List<Quad> quads = new ArrayList<>();
+    long listed = 0;
+    for (int drug = 0; drug < 30; drug++) {
+      for (int effect = drug % 3; effect < 900; effect += 3) {
+        quads.add(TestFederation.quad(0, "d" + drug, "causes", "e" + effect));
+      }
+    }
+    for (int report = 0; report < reports; report++) {
+      int drug = report % 30;
+      quads.add(TestFederation.quad(0, "r" + report, "drug", "d" + drug));
+      for (int effect : random.ints(0, 900).distinct().limit(reactions).toArray()) {
+        quads.add(TestFederation.quad(0, "r" + report, "reaction", "e" + effect));
+        listed += effect % 3 == drug % 3 ? 1 : 0;
+      }
+      quads.add(TestFederation.quad(0, "all", "has", "r" + report));
+    }
+    try (TestFederation federation = new TestFederation(folder, 1)) {
+      federation.insert(0, quads);
+      federation.settleCopy();
+      String text =
+          "PREFIX : <urn:x:> SELECT ?r ?e { :all :has ?r . ?r :drug ?d ; :reaction ?e . ?d :causes ?e }";
+      Query query = federation.query(Queries.parse(text, null)).on(federation.copy(Coverage.ALL));
+      List<RunStats> stats = new ArrayList<>();
+      QueryEngine engine = new QueryEngine(federation, Endpoints.NONE);
+      assertEquals(listed, federation.select(engine, query, stats).size());
+      long probes = stats.getFirst().work().probes();
+      assertTrue(probes < (long) reports * reactions, probes + " probes");
     }
   }
 

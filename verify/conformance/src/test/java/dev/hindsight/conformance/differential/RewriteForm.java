@@ -63,7 +63,11 @@ enum RewriteForm {
       "SELECT * %from { ?a %edge ?e FILTER %exists { ?a %edge ?b OPTIONAL { ?b %edge ?e } FILTER(!BOUND(?e)) } }"),
 
   CYCLES(
-      Set.of(Shortcut.SHORTER_LIST, Shortcut.INTERSECTION, Shortcut.INTERSECTION_SIZES, Shortcut.SEMI_JOIN),
+      Set.of(
+          Shortcut.SHORTER_LIST,
+          Shortcut.INTERSECTION,
+          Shortcut.INTERSECTION_SIZES,
+          Shortcut.SEMI_JOIN),
       "SELECT DISTINCT %var %from { %cycle %extra }",
       "SELECT ?a ?c %from { ?a %edge ?b . ?b %edge ?c FILTER %exists { ?a %edge ?c } }",
       "SELECT ?a ?b %from { ?a %edge ?b FILTER %exists { ?b %edge ?c . ?c %edge ?a } }",
