@@ -34,13 +34,15 @@ These are single runs on four cores of a machine that was loaded to three times 
 | Fingerprints only after a failure, or past 4 MB | The same | 5.1% | 0.6% |
 | Dropping repeats by a table, and not by asking earlier stores | The same | 7.5% | 0 |
 | Extending a join's index in place | The same | 3.9% | 2.0% |
-| All these, with merged rows at the gateway and counted pages | All of heavy | 669, and 11 timeouts | 232, and none |
+| All these, with merged rows at the gateway and counted pages | All of heavy | 669, and 11 timeouts | 190 to 300, and none |
 
 The profiles are from before and after all changes, so their shares are of different totals. Counted pages were not measured by themselves.
 
 The stand-in gains nothing that shows: 1.5 ms against 1.3, at 1,390 queries a second against 1,280. Only 2% of its runs have a star that can travel whole, and its profile is flat, with a quarter in the network.
 
 ## What is left
+
+Once warm, heavy took 191 ms from the stores and 24 on a copy, in one cluster. That is eight times as much, and the aim was three. No timed run passed 1.6 s, but one cold run in the warm-up passed its 5 s.
 
 - Writing pages is now 22% of the profile, indexes 17%, the gateway's joins 13%, reading pages 10% and finding keys 9%.
 - Chains and cycles over edges that stores divide by triple, and not by subject, still bring every edge to the gateway.
