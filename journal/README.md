@@ -56,6 +56,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Values](values.md) | Where Jena and Oxigraph give an answer, so do we, and a call that must fail is refused. |
 | [EXISTS](exists-substitution.md) | It runs as a join where that equals substitution, and row by row elsewhere. |
 | [First matches](first-matches.md) | Inside `EXISTS`, joins give each row a few partners at a time, and drop the rows that have matched. |
+| [Counted rows](counted-rows.md) | Equal rows merge, unread branches are counted once for each key, and branches that are read apart are laid side by side. |
 | [Path search](path-search.md) | A path with two known ends is explored from both, with equal effort after a head start. |
 | [Joins by value](value-joins.md) | A product before a filter on equality becomes a look-up or a hash join, and rows with unbound keys are hashed in groups. |
 | [Cycles](cycles.md) | Each row closes a cycle from its shorter list, in a shard and across stores. |

@@ -13,9 +13,9 @@ record IdWindow(int least, int[] cells) {
   private static final int SAMPLES = 64;
 
   /** Up to so many cells, most may stay empty. Beyond that it takes no more than a hash table. */
-  private static final int MOST_SPARSE_CELLS = 1 << 20;
+  private static final int MOST_SPARSE_CELLS = 1 << 19;
 
-  private static final int SPARSE_CELLS_PER_ID = 64;
+  private static final int SPARSE_CELLS_PER_ID = 32;
   private static final int CELLS_PER_ID = 4;
 
   /**

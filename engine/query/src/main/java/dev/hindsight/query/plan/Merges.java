@@ -25,18 +25,13 @@ final class Merges {
     this.choices = choices;
   }
 
-  /** Whether the node that will run what is being built knows how to merge. */
-  private boolean isKnown() {
-    return builder.runsAtThirdLevel();
-  }
-
   private boolean mayMerge(Block block, RowDemand demand) {
-    return demand.allowsMerging() && isKnown() && choices.merges(block.id());
+    return demand.allowsMerging() && builder.runsAtThirdLevel() && choices.merges(block.id());
   }
 
   /** A demand, without the counts if they could not be made. */
   RowDemand allowed(RowDemand demand) {
-    return demand.counted() && !isKnown() ? demand.listed() : demand;
+    return demand.counted() && !builder.runsAtThirdLevel() ? demand.listed() : demand;
   }
 
   /** Where the rows for a demand have their counts. A subquery starts afresh, so all share them. */

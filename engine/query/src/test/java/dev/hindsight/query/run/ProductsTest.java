@@ -128,6 +128,7 @@ class ProductsTest {
       textBlock =
           """
       ?s :mass ?m FILTER NOT EXISTS { ?t :mass ?n FILTER(?n > ?m) } => 1
+      ?s :mass ?m OPTIONAL { ?t :mass ?n FILTER(?n > ?m) } FILTER(!BOUND(?t)) => 1
       ?s :mass ?m FILTER NOT EXISTS { ?t :code ?c ; :mass ?n FILTER(?n < ?m) } => 1
       ?s :code ?m FILTER(EXISTS { ?t :xref ?n FILTER(?n > ?m) } || ?s = :none) => 2999
       ?u :member ?x FILTER EXISTS { ?u :member ?y FILTER(?x != ?y) } => 3000
