@@ -15,7 +15,10 @@ abstract class Passage implements IdHolder {
   /** Rows that come in small batches are merged once they are so many times the plan's least. */
   private static final int SMALL_BATCHES = 4;
 
-  final Run run;
+  /** In look-ups. Rows that cost less must be as many times more. */
+ private static final double FULL_WORTH = 8;
+
+final Run run;
   final ConjunctionMembers members;
 
   private final Sink sink;
@@ -95,15 +98,18 @@ abstract class Passage implements IdHolder {
         return tables.get(at);
       }
     }
-    long least = members.merging().leastRows();
-    if (rows.size() < least && (unmerged += rows.size()) < SMALL_BATCHES * least) {
-      return null;
-    }
+    unmerged += rows.size();
+if (areFew(Math.max(rows.size(), unmerged / SMALL_BATCHES), requireNonNull(step.factoring()).worth())) { return null; }
     tables.add(at, new MergeTable(this, step));
     return tables.get(at);
   }
 
-  /** Takes rows that are not to be merged, or have been, through a step or what stands for it. */
+  /** Whether rows that each cost so many look-ups could not repay a table, even if all were equal. */
+private boolean areFew(long rows, double worth) {
+  return rows * Math.min(1, worth / FULL_WORTH) < members.merging().leastRows();
+}
+
+/** Takes rows that are not to be merged, or have been, through a step or what stands for it. */
   final boolean factor(JoinStep step, Batch rows) {
     approaching(step, rows);
     Factoring factoring = step.factoring();
@@ -119,9 +125,7 @@ abstract class Passage implements IdHolder {
       Batch counted = ListLengths.join((ShardRun) run, members, step, rows);
       return counted.size() == 0 || follow(step.next(), counted);
     }
-    if (unread == null || rows.size() < members.merging().leastRows()) {
-      return join(step, rows);
-    }
+    if (unread == null || areFew(rows.size(), unread.worth())) { return join(step, rows); }
     return BranchCounts.join(this, step, unread, rows);
   }
 

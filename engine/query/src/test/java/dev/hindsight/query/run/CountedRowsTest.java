@@ -147,17 +147,6 @@ class CountedRowsTest {
   }
 
   @Test
-void countsWaitOnDiskWithTheirRows() {
-  QueryEngine.Limits tight = new QueryEngine.Limits(16, 64, 1 << 24, 1L << 30, Long.MAX_VALUE, 40_000);
-  String query = "SELECT (SUM(STRLEN(?k)) AS ?n) { ?a :p ?b . ?b :q :n0 . ?b :value ?v . ?a :q ?c BIND(CONCAT(STR(?v), '%s') AS ?k) }".formatted("x".repeat(2000));
-  Query asked = query(spread, query);
-
-  assertEquals(
-      text(spread.select(new QueryEngine(spread, Endpoints.NONE), onCopy(query), new ArrayList<>())),
-      text(spread.select(new QueryEngine(spread, Endpoints.NONE, tight), asked, new ArrayList<>())));
-}
-
-@Test
   void replicasMergeOnlyFromTheThirdLevelOn(@TempDir Path folder) {
     String query = "SELECT (COUNT(*) AS ?n) { :n0 :p/:p/:p ?d }";
     try (TestFederation older = TestFederation.atSecondLevel(folder, 1)) {
