@@ -16,9 +16,9 @@ abstract class Passage implements IdHolder {
   private static final int SMALL_BATCHES = 4;
 
   /** In look-ups. Rows that cost less must be as many times more. */
- private static final double FULL_WORTH = 8;
+  private static final double FULL_WORTH = 8;
 
-final Run run;
+  final Run run;
   final ConjunctionMembers members;
 
   private final Sink sink;
@@ -99,17 +99,23 @@ final Run run;
       }
     }
     unmerged += rows.size();
-if (areFew(Math.max(rows.size(), unmerged / SMALL_BATCHES), requireNonNull(step.factoring()).worth())) { return null; }
+    if (areFew(
+        Math.max(rows.size(), unmerged / SMALL_BATCHES),
+        requireNonNull(step.factoring()).worth())) {
+      return null;
+    }
     tables.add(at, new MergeTable(this, step));
     return tables.get(at);
   }
 
-  /** Whether rows that each cost so many look-ups could not repay a table, even if all were equal. */
-private boolean areFew(long rows, double worth) {
-  return rows * Math.min(1, worth / FULL_WORTH) < members.merging().leastRows();
-}
+  /**
+   * Whether rows that each cost so many look-ups could not repay a table, even if all were equal.
+   */
+  private boolean areFew(long rows, double worth) {
+    return rows * Math.min(1, worth / FULL_WORTH) < members.merging().leastRows();
+  }
 
-/** Takes rows that are not to be merged, or have been, through a step or what stands for it. */
+  /** Takes rows that are not to be merged, or have been, through a step or what stands for it. */
   final boolean factor(JoinStep step, Batch rows) {
     approaching(step, rows);
     Factoring factoring = step.factoring();
@@ -125,7 +131,9 @@ private boolean areFew(long rows, double worth) {
       Batch counted = ListLengths.join((ShardRun) run, members, step, rows);
       return counted.size() == 0 || follow(step.next(), counted);
     }
-    if (unread == null || areFew(rows.size(), unread.worth())) { return join(step, rows); }
+    if (unread == null || areFew(rows.size(), unread.worth())) {
+      return join(step, rows);
+    }
     return BranchCounts.join(this, step, unread, rows);
   }
 

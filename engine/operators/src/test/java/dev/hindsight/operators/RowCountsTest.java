@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 
 class RowCountsTest extends OnSmallShard {
   private static final int COUNT_SLOT = 1;
-  private static final long[] COUNTS = {7, 1, 2, 1L << 31, (1L << 31) + 1, 123_456_789_012_345L, RowCounts.MOST};
+  private static final long[] COUNTS = {
+    7, 1, 2, 1L << 31, (1L << 31) + 1, 123_456_789_012_345L, RowCounts.MOST
+  };
 
   @Test
   void sumsAndProductsStopAtTheMost() {
@@ -26,7 +28,9 @@ class RowCountsTest extends OnSmallShard {
     Operator source =
         (run, unit, sink) -> {
           Batch row = unit.with(0, new int[] {run.terms().intern(Term.iri("urn:a"))});
-          return Arrays.stream(COUNTS).allMatch(count -> sink.accept(RowCounts.with(row, COUNT_SLOT, new long[] {count}, 0)));
+          return Arrays.stream(COUNTS)
+              .allMatch(
+                  count -> sink.accept(RowCounts.with(row, COUNT_SLOT, new long[] {count}, 0)));
         };
     TestRun run = new TestRun(3, 0);
     List<Long> seen = new ArrayList<>();
