@@ -1,6 +1,7 @@
 package dev.hindsight.algebra;
 
 import java.util.List;
+import java.util.function.IntPredicate;
 
 /**
  * One aggregate of a group, bound to a slot.
@@ -19,6 +20,17 @@ public record Aggregate(
   /** The same function of other arguments, into another slot. */
   public Aggregate with(int otherSlot, List<Expression> otherArguments) {
     return new Aggregate(otherSlot, kind, distinct, star, otherArguments, separator);
+  }
+
+  /** A plain count of a variable that every row binds is {@code COUNT(*)}, which reads none. */
+  public Aggregate onRowsThatBind(IntPredicate isAlwaysBound) {
+    return kind == Kind.COUNT
+            && !distinct
+            && !star
+            && arguments.getFirst() instanceof Operand.Variable(int counted)
+            && isAlwaysBound.test(counted)
+        ? new Aggregate(slot, kind, false, true, List.of(), separator)
+        : this;
   }
 
   /** The set functions of SPARQL 1.1, and then Jena's. */

@@ -53,7 +53,7 @@ final class KnownPaths {
     int[] startComponents = new int[starts.length];
     for (int pair = 0; pair < starts.length; pair++) {
       int start = starts[pair];
-      startComponents[pair] = strong.of(start);
+      startComponents[pair] = strong.leaderOf(start);
       if (strong.shareCycle(start, ends[pair]) || (graph.plan.reflexive() && start == ends[pair])) {
         verdicts[pair] = Verdict.CONNECTED;
         continue;

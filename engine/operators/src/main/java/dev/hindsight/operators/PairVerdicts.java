@@ -8,14 +8,18 @@ import java.util.Arrays;
  */
 final class PairVerdicts {
   private static final int REMEMBERED_BATCHES = 8;
-  private static final byte CONNECTED = 1;
+  /** About what a row costs in a search of known edges. */
+ private static final double SEARCH_LOOK_UPS = 2;
+
+ private static final byte CONNECTED = 1;
   private static final byte APART = 2;
 
   private final PathGraph graph;
   private final KnownPaths known;
   private final Run run;
   private final int[] slots;
-  private TupleSet pairs;
+  private final Payoff payoff = new Payoff();
+ private TupleSet pairs;
 
   /** By pair; 0 if it has none yet. */
   private byte[] verdicts = {};
@@ -33,7 +37,7 @@ final class PairVerdicts {
 
   /** Passes on the rows that have a path from their start to their end. */
   boolean filter(Batch rows, Sink sink) {
-    if (!graph.isLarge(rows)) {
+    if (!graph.isLarge(rows) || payoff.skip(rows.size()) > 0) {
       return new PathSearch(graph, known, rows, sink, (_, _) -> {}).complete();
     }
     int[] numbers = numbersOf(rows);
@@ -65,6 +69,7 @@ final class PairVerdicts {
     int[] numbers = new int[rows.size()];
     pairs.expect(numbers.length).addAll(rows.columns(slots), 0, numbers.length, numbers);
     run.reserve(JoinTable.bytes(slots.length, pairs.size() - before));
+ payoff.found(numbers.length - (pairs.size() - before), numbers.length, SEARCH_LOOK_UPS);
     if (verdicts.length < pairs.size()) {
       verdicts = Arrays.copyOf(verdicts, 2 * pairs.size());
     }

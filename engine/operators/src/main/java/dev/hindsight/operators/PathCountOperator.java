@@ -25,8 +25,7 @@ final class PathCountOperator implements Operator {
     int width = input.columns().length;
     Counter counter =
         run.local(this, () -> new Counter(new PathGraph(run, path, step, null, false, width)));
-    int[] starts = counter.graph.nodesOf(input, path.start());
-    counter.explore(starts);
+    int[] starts = counter.explored(counter.graph.nodesOf(input, path.start()));
     run.took(Shortcut.COUNTED_PATH);
     return plan.bindsEnd()
         ? counter.byEnd(input, starts, sink)
@@ -37,6 +36,7 @@ final class PathCountOperator implements Operator {
   private final class Counter {
     final PathGraph graph;
     private final MultiSourceSearch search;
+ private final StrongComponents components;
 
     /**
      * By node. If ends are bound, how many solutions end there, for the rows in hand. Otherwise one
@@ -50,9 +50,11 @@ final class PathCountOperator implements Operator {
     Counter(PathGraph graph) {
       this.graph = graph;
       search = new MultiSourceSearch(graph);
+ components = new StrongComponents(graph);
     }
 
-    void explore(int[] starts) {
+    /** Finds all edges behind some starts. Many that lie on common cycles are replaced by one. */
+    int[] explored(int[] starts) {
       graph.forward.from(starts).explore(Long.MAX_VALUE);
       if (counts.length < graph.nodes()) {
         int length = 2 * graph.nodes();
@@ -60,6 +62,11 @@ final class PathCountOperator implements Operator {
         counts = Arrays.copyOf(counts, length);
         ends = new int[plan.bindsEnd() ? length : 0];
       }
+      if (starts.length > search.lanes()) {
+        components.search(starts);
+        Arrays.setAll(starts, row -> components.leaderOf(starts[row]));
+      }
+      return starts;
     }
 
     /** Multiplies each row's count by the number of its ends. */
@@ -125,13 +132,19 @@ final class PathCountOperator implements Operator {
       boolean wanted = true;
       for (int group = 0; wanted && group < groups.count(); group++) {
         int reached = 0;
-        for (int row = groups.first(group); row != END; ) {
-          int used = 0;
-          for (; used < lanes.length && row != END; row = groups.next(row), used++) {
-            lanes[used] = starts[row];
-            laneWeights[used] = weights[row];
+        int used = 0;
+        for (int row = groups.first(group); row != END; row = groups.next(row)) {
+          int lane = 0;
+          while (lane < used && lanes[lane] != starts[row]) {
+            lane++;
           }
-          reached = addUp(lanes, laneWeights, used, reached);
+          laneWeights[lane] = RowCounts.plus(lane < used ? laneWeights[lane] : 0, weights[row]);
+          lanes[lane] = starts[row];
+          used = Math.max(used, lane + 1);
+          if (used == lanes.length || groups.next(row) == END) {
+            reached = addUp(lanes, laneWeights, used, reached);
+            used = 0;
+          }
         }
         for (int at = 0; at < reached; at++) {
           if (pairs.waiting() == sums[0].length) {

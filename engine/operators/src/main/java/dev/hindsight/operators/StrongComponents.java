@@ -9,7 +9,7 @@ import java.util.BitSet;
  * expanded nodes is complete, and is kept when the graph grows.
  */
 final class StrongComponents {
-  private static final int NODE_BYTES = 6 * Integer.BYTES;
+  private static final int NODE_BYTES = 7 * Integer.BYTES;
   private static final int MOST_NUMBERS = 1 << 30;
 
   private final PathGraph graph;
@@ -24,7 +24,10 @@ final class StrongComponents {
   private int[] component = {};
   private int[] nextEdge = {};
 
-  /** The visited nodes that have no component yet. */
+  /** By node, the one that stands for its component. */
+ private int[] leader = {};
+
+/** The visited nodes that have no component yet. */
   private int[] stack = {};
 
   /** From the root to the node in hand. */
@@ -49,7 +52,8 @@ final class StrongComponents {
       graph.run.reserve((long) NODE_BYTES * (length - place.length));
       place = Arrays.copyOf(place, length);
       component = Arrays.copyOf(component, length);
-      lowest = new int[length];
+      leader = Arrays.copyOf(leader, length);
+ lowest = new int[length];
       nextEdge = new int[length];
       stack = new int[length];
       trail = new int[length];
@@ -70,9 +74,9 @@ final class StrongComponents {
     return places - outdated;
   }
 
-  /** The component of a node that the last search reached. */
-  int of(int node) {
-    return component[node];
+  /** The node that stands for the component of one that the last search reached. */
+  int leaderOf(int node) {
+    return leader[node];
   }
 
   /** Whether the known edges may lead from a root of the last search to another component. */
@@ -134,6 +138,7 @@ final class StrongComponents {
     components++;
     do {
       component[stack[--stacked]] = components;
+ leader[stack[stacked]] = root;
     } while (stack[stacked] != root);
     boolean isComplete = true;
     boolean isCyclic = false;

@@ -235,7 +235,7 @@ class ProductsTest {
       SELECT * { ?a :in ?j FILTER EXISTS { ?a :follows+ ?b FILTER(STR(?b) = 'urn:x:p9') } } => 9
       SELECT (COUNT(*) AS ?n) { ?a :cites+ ?b } HAVING(COUNT(*) = 4000000) => 1
       SELECT ?a { ?a :in ?j ; :follows+ ?b } GROUP BY ?a HAVING(COUNT(*) > 1000) => 1001
-      SELECT ?b { ?a :in ?j ; :follows+ ?b } GROUP BY ?b HAVING(COUNT(*) > 1000) => 1001
+      SELECT ?b { ?a :in ?j ; :follows+ ?b } GROUP BY ?b HAVING(COUNT(?a) > 1000) => 1001
       SELECT * { ?a :cites+ ?a } => 2000
       SELECT * { ?a :follows+ ?a } => 0
       SELECT DISTINCT ?a { ?a :cites/:cites* ?a } => 2000
