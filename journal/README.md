@@ -58,6 +58,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [First matches](first-matches.md) | Inside `EXISTS`, joins give each row a few partners at a time, and drop the rows that have matched. |
 | [Counted rows](counted-rows.md) | Equal rows merge, unread branches are counted once for each key, and branches that are read apart are laid side by side. |
 | [Path search](path-search.md) | A path with two known ends is explored from both, with equal effort after a head start. |
+| [Paths from many starts](paths-from-many-starts.md) | What the reader needs picks one search from a set, a search back from goals, components, or counting by words. |
 | [Joins by value](value-joins.md) | A product before a filter on equality becomes a look-up or a hash join, and rows with unbound keys are hashed in groups. |
 | [Cycles](cycles.md) | Each row closes a cycle from its shorter list, in a shard and across stores. |
 | [SERVICE](service.md) | Bound keys are sent along, and an answer of a round size is checked for a cut. |

@@ -8,7 +8,7 @@
 - Taking the smaller frontier was not built. One node with a million edges, such as a root class, is a small frontier. So effort is counted in edges, a step is cut off once it costs as much as all before it, and the planned direction has a head start of about 2,000.
 - The step back is the planned step in another order. A block of its own in the shape would have made every learned plan of a path unfit. A step that holds another `+`, `*` or `?` is searched from one end only.
 
-With an open end, up to 16 rows, or any number inside `EXISTS`, get their nodes in growing instalments, so that a `LIMIT` can stop the walk.
+With an open end, rows get their nodes in growing instalments, so that a `LIMIT` can stop the walk. [Many rows](paths-from-many-starts.md) share their work.
 
 **Numbers.** Work is index look-ups, entries and rows, as `ProductsTest` counts them, across three shards / in one shard / on a copy. On 60,000 nodes with two edges each:
 

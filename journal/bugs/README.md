@@ -45,6 +45,9 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A baseline plan across stores multiplied unrelated rows](baseline-across-stores-multiplies-unrelated-rows.md)
 - [A star in two stores was joined at the gateway](star-in-two-stores-is-joined-at-the-gateway.md)
+- [A long list was fetched again for every batch](long-list-is-fetched-for-every-batch.md)
+- [Two paths in a row started from every label](two-paths-start-from-every-label.md)
+- [A path was walked once for each start](path-is-walked-from-every-start.md)
 - [A query with short steps starved beside work with long ones](short-steps-starve-beside-long-ones.md)
 - [A copy's build from a large cluster exhausted the gateway's heap](large-build-exhausts-the-heap.md)
 - [A query that was let in starved once it had computed for half a second](admitted-query-starves-past-half-a-second.md)

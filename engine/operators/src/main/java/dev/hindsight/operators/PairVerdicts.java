@@ -8,10 +8,11 @@ import java.util.Arrays;
  */
 final class PairVerdicts {
   private static final int REMEMBERED_BATCHES = 8;
-  /** About what a row costs in a search of known edges. */
- private static final double SEARCH_LOOK_UPS = 2;
 
- private static final byte CONNECTED = 1;
+  /** About what a row costs in a search of known edges. */
+  private static final double SEARCH_LOOK_UPS = 2;
+
+  private static final byte CONNECTED = 1;
   private static final byte APART = 2;
 
   private final PathGraph graph;
@@ -19,7 +20,7 @@ final class PairVerdicts {
   private final Run run;
   private final int[] slots;
   private final Payoff payoff = new Payoff();
- private TupleSet pairs;
+  private TupleSet pairs;
 
   /** By pair; 0 if it has none yet. */
   private byte[] verdicts = {};
@@ -69,7 +70,7 @@ final class PairVerdicts {
     int[] numbers = new int[rows.size()];
     pairs.expect(numbers.length).addAll(rows.columns(slots), 0, numbers.length, numbers);
     run.reserve(JoinTable.bytes(slots.length, pairs.size() - before));
- payoff.found(numbers.length - (pairs.size() - before), numbers.length, SEARCH_LOOK_UPS);
+    payoff.found(numbers.length - (pairs.size() - before), numbers.length, SEARCH_LOOK_UPS);
     if (verdicts.length < pairs.size()) {
       verdicts = Arrays.copyOf(verdicts, 2 * pairs.size());
     }

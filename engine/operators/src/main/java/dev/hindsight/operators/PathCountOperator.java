@@ -36,7 +36,7 @@ final class PathCountOperator implements Operator {
   private final class Counter {
     final PathGraph graph;
     private final MultiSourceSearch search;
- private final StrongComponents components;
+    private final StrongComponents components;
 
     /**
      * By node. If ends are bound, how many solutions end there, for the rows in hand. Otherwise one
@@ -50,7 +50,7 @@ final class PathCountOperator implements Operator {
     Counter(PathGraph graph) {
       this.graph = graph;
       search = new MultiSourceSearch(graph);
- components = new StrongComponents(graph);
+      components = new StrongComponents(graph);
     }
 
     /** Finds all edges behind some starts. Many that lie on common cycles are replaced by one. */

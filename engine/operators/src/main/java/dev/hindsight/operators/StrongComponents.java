@@ -25,9 +25,9 @@ final class StrongComponents {
   private int[] nextEdge = {};
 
   /** By node, the one that stands for its component. */
- private int[] leader = {};
+  private int[] leader = {};
 
-/** The visited nodes that have no component yet. */
+  /** The visited nodes that have no component yet. */
   private int[] stack = {};
 
   /** From the root to the node in hand. */
@@ -53,7 +53,7 @@ final class StrongComponents {
       place = Arrays.copyOf(place, length);
       component = Arrays.copyOf(component, length);
       leader = Arrays.copyOf(leader, length);
- lowest = new int[length];
+      lowest = new int[length];
       nextEdge = new int[length];
       stack = new int[length];
       trail = new int[length];
@@ -138,7 +138,7 @@ final class StrongComponents {
     components++;
     do {
       component[stack[--stacked]] = components;
- leader[stack[stacked]] = root;
+      leader[stack[stacked]] = root;
     } while (stack[stacked] != root);
     boolean isComplete = true;
     boolean isCyclic = false;

@@ -415,8 +415,8 @@ final class Normalizer {
               input,
               keys,
               aggregates.stream()
-.map(it -> it.onRowsThatBind(analysis.of(input).certain()::has))
- .map(it -> it.with(it.slot(), it.arguments().stream().map(lowered).toList()))
+                  .map(it -> it.onRowsThatBind(analysis.of(input).certain()::has))
+                  .map(it -> it.with(it.slot(), it.arguments().stream().map(lowered).toList()))
                   .toList()));
     }
     // A score that an EXISTS substitutes is tested before the sort.
