@@ -70,7 +70,8 @@ final class PairVerdicts {
     int[] numbers = new int[rows.size()];
     pairs.expect(numbers.length).addAll(rows.columns(slots), 0, numbers.length, numbers);
     run.reserve(JoinTable.bytes(slots.length, pairs.size() - before));
-    payoff.found(numbers.length - (pairs.size() - before), numbers.length, SEARCH_LOOK_UPS);
+    payoff.found(
+        numbers.length - (pairs.size() - before), numbers.length, SEARCH_LOOK_UPS, pairs.size());
     if (verdicts.length < pairs.size()) {
       verdicts = Arrays.copyOf(verdicts, 2 * pairs.size());
     }
