@@ -61,6 +61,8 @@ Hashing was then a sixth of the time. A set of single values now gives each id o
 
 The stand-in's CPU time for a query was between 0 and 9% higher in four side-by-side runs on a busy machine, and a profile put about 3% in the new code. The threshold for cheap rows was raised from 48 after that.
 
+With the other changes of this release, twelve such counts ran 1.9 times as fast on one core as one thread of DuckDB 1.5.6, by the geometric mean, and the nine that follow LSQB's 1.5 times. The aim was 2. The machine was busy, and repeats differed by half. What is left is look-ups in joins that multiply nothing, at about 70 ns each.
+
 ## What went wrong
 
 - **The first cost model made plans worse.** It let rows merge inside a side join, which lists them. A cross product then looked cheap, and one query made 40 million rows. A side is now costed as it runs.
@@ -72,4 +74,5 @@ The stand-in's CPU time for a query was between 0 and 9% higher in four side-by-
 
 - A plain `SELECT`, also under `ORDER BY` with `LIMIT`, still lists every row.
 - A side join does not merge its own rows.
+- A group with over 64 variables merges only within each run of 32 patterns. A distinct count over a chain of 60 steps took seconds, and over one of 300 it did not end.
 - A filter such as `?a != ?c` keeps both variables alive, where a count of all pairs less the equal ones would not.
