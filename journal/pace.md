@@ -70,6 +70,8 @@ The whole test then still failed beside another fault test and 12 busy processes
 
 Judging a lone query of unknown cost by the starved loop's speed was wrong. It was refused each time, so its cost was never learnt, and only 21% of searches were answered at 40% of a core, against 67%.
 
+The test then passed beside `OutlastedFeedTest` and 12 busy processes. So did two runs of its command at once with 12 busy processes, one with steps 1.6 times slower. They refused 10% and 18% of their queries, nearly all of them slow ones in the first run. Each is one run.
+
 On a whole core that is five times slower, that panel needs 2.25 s, and 16 requests in 40 minutes still end late. With a tenth of a core for each loop, a search alone takes 3.5 s, and some were still refused late before the last rules. That was not run again.
 
 ## Not chosen
