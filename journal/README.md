@@ -61,6 +61,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Paths from many starts](paths-from-many-starts.md) | What the reader needs picks one search from a set, a search back from goals, components, or counting by words. |
 | [Joins by value](value-joins.md) | A product before a filter on equality becomes a look-up or a hash join, and rows with unbound keys are hashed in groups. |
 | [Cycles](cycles.md) | Each row closes a cycle from its shorter list, in a shard and across stores. |
+| [Intersections](intersections.md) | Two lists bind a variable at once, through bitmaps. What an index entry costs, and counts against DuckDB. |
 | [SERVICE](service.md) | Bound keys are sent along, and an answer of a round size is checked for a cut. |
 | [Bindings and versions](read-parameters.md) | A binding enters during translation, and an earlier version is read with today's catalog. |
 | [Text in and out](text-in-and-out.md) | N-Triples, N-Quads and results have our own byte-level code, and other syntaxes stay with Jena. |

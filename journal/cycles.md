@@ -1,5 +1,7 @@
 # Cycles
 
+*In one shard or on a copy, most cycles are now closed by [intersections](intersections.md).*
+
 **Problem.** `?a :p ?b . ?b :p ?c . ?c :p ?a` built every pair of a hub's neighbours: about 3 s for 8,000, and no rows. [Pushdown](pushdown.md) had expected little from a multiway join. No single order helps, since the hub is in each place for some rows.
 
 **Decision.** Each row takes the shorter of its two lists, and the other pattern only checks. For triangles that has the bound of a worst-case optimal join. A leapfrog join was not built: it needs lists in one order, which stores with their own dictionaries lack.
