@@ -689,6 +689,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A sound zip was refused as damaged](streamed-zip-called-damaged.md)
 - [A name that was taken under a prefix stayed in its old store on a standby](taken-name-stays-on-the-standby.md)
 - [Archives, and ontologies that are no RDF, got a parser's error](tar-and-owl-files-get-wrong-advice.md)
+- [A text filter dropped rows of another pattern](text-filter-narrows-another-scan.md)
 - [No alert fired while half of all queries timed out](timeouts-raise-no-alert.md)
 - [The half-close of TLS cancelled nothing](tls-half-close-cancels-nothing.md)
 - [A token named like a secret hid its user in the audit log](token-name-hides-its-user-in-the-audit.md)

@@ -112,14 +112,14 @@ final class MatchOperator implements Operator {
     if (tested != null) {
       return tested.push(dead, allowance, watch, sink);
     }
-    ShardView.Cursor cursor = byObject ? run.cursor() : run.borrowCursor();
+    ShardView.Cursor plain = byObject ? run.cursor() : run.borrowCursor();
     if (byObject) {
-      cursor.preferObjectOrder();
+      plain.preferObjectOrder();
       if (!objectTests.isEmpty()) {
-        cursor.skipObjects((objects, count) -> dropFailing(run, objects, count));
+        plain.skipObjects((objects, count) -> dropFailing(run, objects, count));
       }
     }
-    cursor = searching(run, cursor);
+    ShardView.Cursor cursor = searching(run, plain);
     int[] ids = constants(run);
     int most = oneIsEnough && !repeatsVariable ? 1 : Integer.MAX_VALUE;
     Matches matches = matches(run, input, dead);
@@ -203,7 +203,8 @@ final class MatchOperator implements Operator {
       }
     }
     if (!byObject) {
-      run.giveBack(cursor);
+      // The next pattern must not inherit this one's text conditions.
+      run.giveBack(plain);
     }
     boolean wanted = matches.count() == 0 || matches.take().pushTo(sink);
     if (wanted && exists != null && withLongLists != null) {

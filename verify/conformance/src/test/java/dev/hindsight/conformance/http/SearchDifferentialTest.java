@@ -154,6 +154,36 @@ class SearchDifferentialTest {
     }
   }
 
+  /** The second pattern has the filter's variable, and so the index could serve it too. */
+  @Test
+  void aFilterNarrowsNoScanOfAnotherPattern(@TempDir Path folder) throws Exception {
+    try (SmallCluster cluster = new SmallCluster(folder)) {
+      startGateway(cluster);
+      load(
+          "a",
+          "",
+          IntStream.range(0, 8_000)
+              .mapToObj("<urn:s%1$d> <urn:label> \"w%1$d\" .\n"::formatted)
+              .collect(Collectors.joining()));
+      SmallCluster.await(
+          () -> {
+            ask(ROOT, "ASK { ?s text:query (:label 'w1') }", "").ok();
+            return metric(SERVED) > 0;
+          });
+      String twins = "?a :label ?l . ?b :label ?l FILTER STRSTARTS(?l, 'w123')";
+      for (String query :
+          List.of(
+              "SELECT ?s { { %s } UNION { ?s :label ?m } }",
+              "SELECT ?s { ?s :label ?m FILTER EXISTS { %s } }",
+              "SELECT (COUNT(*) AS ?n) FROM <urn:store:a> { %s ?a :label ?m }")) {
+        assertEquals(
+            ask(ROOT, query.formatted(twins), "&copies=off").ok().body().lines().sorted().toList(),
+            ask(ROOT, query.formatted(twins), "").ok().body().lines().sorted().toList(),
+            query);
+      }
+    }
+  }
+
   private void awaitIndex() {
     SmallCluster.await(
         () -> {
