@@ -122,15 +122,15 @@ enum RewriteForm {
 
   FIRST_PAGES(
       Set.of(Shortcut.CUTOFF),
-      "SELECT ?a ?k ?d %from { %sorted %where } ORDER BY %key ?k ?a ?d %page",
-      "SELECT DISTINCT ?a ?k %from { %sorted %where } ORDER BY %key ?k ?a %page",
+      "SELECT ?a ?k ?d %from { %sorted %where } ORDER BY %key ?k STR(?k) DATATYPE(?k) ?a ?d %page",
+      "SELECT DISTINCT ?a ?k %from { %sorted %where } ORDER BY %key ?k STR(?k) DATATYPE(?k) ?a %page",
       "SELECT DISTINCT ?d %from { %where %sorted } ORDER BY %key ?d %page",
-      "SELECT ?a ?k (%aggregate AS ?n) %from { %sorted %where } GROUP BY ?a ?k ORDER BY %key ?k ?a %page",
-      "SELECT (?k AS ?j) (COUNT(*) AS ?n) %from { %sorted %join } GROUP BY ?k HAVING(COUNT(*) > 2) ORDER BY ?j %page",
-      "SELECT DISTINCT (?k AS ?j) %from { %sorted %join } GROUP BY ?k ?b ORDER BY DESC(?j) %page",
+      "SELECT ?a ?k (%aggregate AS ?n) %from { %sorted %where } GROUP BY ?a ?k ORDER BY %key ?k STR(?k) DATATYPE(?k) ?a %page",
+      "SELECT (?k AS ?j) (COUNT(*) AS ?n) %from { %sorted %join } GROUP BY ?k HAVING(COUNT(*) > 2) ORDER BY ?j STR(?j) DATATYPE(?j) %page",
+      "SELECT DISTINCT (?k AS ?j) %from { %sorted %join } GROUP BY ?k ?b ORDER BY DESC(?j) STR(?j) DATATYPE(?j) %page",
       "SELECT ?d (MAX(?k) AS ?n) %from { %sorted %where } GROUP BY ?d ORDER BY DESC(?n) ?d %page",
       "SELECT ?d (MIN(?k) AS ?n) %from { %sorted %where } GROUP BY ?d ORDER BY ?n ?d %page",
-      "SELECT ?k ?d %from { { SELECT DISTINCT ?k ?d { %sorted %where } } } ORDER BY %key ?k ?d %page"),
+      "SELECT ?k ?d %from { { SELECT DISTINCT ?k ?d { %sorted %where } } } ORDER BY %key ?k STR(?k) DATATYPE(?k) ?d %page"),
 
   FIRST_GROUPS(
       Set.of(Shortcut.BEST_GROUPS_FIRST),
