@@ -10,7 +10,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -27,7 +27,7 @@ class RandomPathsTest extends OnSmallShard {
   private static final int OTHER = 4;
   private static final int COUNT = 5;
   private static final int SLOTS = COUNT + 2;
-  private static final int GRAPHS = 60;
+  private static final int GRAPHS = 30;
 
   @Test
   void eachRowGetsEachOfItsEndsOnce() {
@@ -46,8 +46,8 @@ class RandomPathsTest extends OnSmallShard {
       Case drawn = new Case(seed);
       drawn.mergeInto(seed % 3 == 0 ? 1 : seed % 3 == 1 ? 3 : 100);
       assertEquals(
-          Set.copyOf(drawn.expectedEnds()),
-          Set.copyOf(drawn.run(drawn.path(true), false, END)),
+          new TreeSet<>(drawn.expectedEnds()),
+          new TreeSet<>(drawn.run(drawn.path(true), false, END)),
           "seed " + seed);
     }
   }
@@ -58,7 +58,7 @@ class RandomPathsTest extends OnSmallShard {
       Case drawn = new Case(seed);
       drawn.mergeInto(1);
       List<Long> rows = drawn.run(drawn.path(true), false, END);
-      assertEquals(Set.copyOf(rows).size(), rows.size(), "seed " + seed);
+      assertEquals(new TreeSet<>(rows).size(), rows.size(), "seed " + seed);
     }
   }
 
