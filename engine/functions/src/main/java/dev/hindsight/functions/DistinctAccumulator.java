@@ -155,12 +155,14 @@ final class DistinctAccumulator implements Accumulator {
 
   private void grow(Scope scope) {
     int[] old = table;
-    table = new int[Math.multiplyExact(2, old.length)];
+    // Copying costs more than the probes, so a small table grows in long steps.
+    table = new int[Math.multiplyExact(old.length < LARGE_TABLE / 4 ? 4 : 2, old.length)];
     bucketMask = table.length / width - 1;
     int visited = 0;
     for (int at = 0; at < old.length; at += width) {
       if (old[at] != 0) {
-        table[placeOf(old, at) + key.length] = old[at + key.length];
+        int place = key.length == 2 ? placeOf(old[at], old[at + 1]) : placeOf(old, at);
+        table[place + key.length] = old[at + key.length];
       }
       if (++visited % BUCKETS_PER_CHECKPOINT == 0) {
         scope.checkpoint();

@@ -12,6 +12,9 @@ final class CostModel {
   private static final double WALK_LEVELS = 4;
   private static final double UNKNOWN_ROWS = 100;
 
+  /** A gateway does not remember a longer answer from one batch to the next. */
+  private static final double KEPT_ROWS = 32_768;
+
   /** What a text index is expected to give. A search that finds none soon has one built. */
   private static final double SEARCH_ROWS = 2_000;
 
@@ -104,6 +107,10 @@ final class CostModel {
       micros +=
           joins || local ? 0 : dispatch(item, pattern, lookup, keys.size(), keyCount, fetched);
       micros += whole ? 0 : probes * fetched * cells * Work.CELL_MICROS;
+      if (!whole && keys.isEmpty() && fetched > KEPT_ROWS && estimate.rows() > KEPT_ROWS) {
+        // Such a list serves one batch, and the stores must check the rows of the others.
+        micros += estimate.rows() * (Work.KEY_MICROS + Work.PROBE_MICROS + Work.CELL_MICROS);
+      }
     } else {
       next = withOrigins(item, effect, estimate, estimate.after(item.variables(), fanOut), step);
       // Its own blocks were costed as if the gateway drove them; in a store their messages are
