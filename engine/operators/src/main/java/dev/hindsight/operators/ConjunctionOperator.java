@@ -197,7 +197,7 @@ final class ConjunctionOperator implements Operator {
             both.join(
                 allowance,
                 watch,
-                closed -> restart == null && route.follow(both.after(step), closed));
+                closed -> passOn(both.after(step), closed));
         if (restart != null) {
           both.uncount();
         }
@@ -243,11 +243,7 @@ final class ConjunctionOperator implements Operator {
       }
 
       private boolean passOn(@Nullable JoinStep next, Batch output) {
-        Cutoff cutoff = next == null ? null : run.cutoffAfter(plan.members(), rows, output);
-        return restart == null
-            && (cutoff == null
-                ? route.follow(next, output)
-                : cutoff.admit(run, output, own -> route.follow(next, own)));
+        return restart == null && route.passOn(plan.members(), rows, output, next);
       }
 
       @Override

@@ -1,4 +1,5 @@
 package dev.hindsight.operators;
+import java.util.function.BooleanSupplier;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Terms;
@@ -116,8 +117,12 @@ final class Cutoff {
     }
   }
 
-  /** Passes on those rows that may be needed, of a step that has bound the key. */
-  boolean admit(Run run, Batch rows, Sink later) {
+  /**
+   * Passes on those rows that may be needed, of a step that has bound the key.
+   *
+   * @param flush has the later steps pass on what they hold back, and says if more is wanted
+   */
+  boolean admit(Run run, Batch rows, Sink later, BooleanSupplier flush) {
     State state = run.local(this, State::new);
     state.reached += rows.size();
     if (!isActive(run, state)) {
@@ -127,7 +132,7 @@ final class Cutoff {
     for (int slot : keySlots) {
       int[] column = rows.columns()[slot];
       if (JoinTable.anyUnbound(column, rows.size())) {
-        return rows.where(row -> column[row] != Terms.UNBOUND).pushTo(own -> admit(run, own, later))
+        return rows.where(row -> column[row] != Terms.UNBOUND).pushTo(own -> admit(run, own, later, flush))
             && later.accept(rows.where(row -> column[row] == Terms.UNBOUND));
       }
     }
@@ -142,7 +147,7 @@ final class Cutoff {
       long worst = OrderOperator.worstWanted(ranks, 1, (int) state.slice);
       state.slice *= SLICE_GROWTH;
       rest = ranked.rows.where(row -> ranks[row] > worst);
-      if (!later.accept(ranked.rows.where(row -> ranks[row] <= worst))) {
+      if (!later.accept(ranked.rows.where(row -> ranks[row] <= worst)) || !flush.getAsBoolean()) {
         return false;
       }
     }

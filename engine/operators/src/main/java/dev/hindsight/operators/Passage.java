@@ -88,6 +88,27 @@ abstract class Passage implements IdHolder {
     return wanted && (table == null ? factor(step, rows) : table.add(step, rows));
   }
 
+  /**
+   * Has the output of one of some steps {@link #follow} the next, past any {@link Cutoff} whose key
+   * that step has bound.
+   */
+  final boolean passOn(List<?> steps, Batch input, Batch output, @Nullable JoinStep next) {
+    Cutoff cutoff = run.cutoffAfter(steps, input, output);
+    return cutoff == null || next == null
+        ? follow(next, output)
+        : cutoff.admit(run, output, rows -> follow(next, rows), () -> flushFrom(next));
+  }
+
+  /** Passes on the rows that wait at a step, or after it. */
+  private boolean flushFrom(JoinStep step) {
+    for (int at = 0; wanted && at < tables.size(); at++) {
+      if (Long.bitCount(tables.get(at).placed()) >= Long.bitCount(step.placed())) {
+        wanted = tables.get(at).flush() && wanted;
+      }
+    }
+    return wanted;
+  }
+
   private @Nullable MergeTable tableAt(JoinStep step, Batch rows) {
     int at = 0;
     for (;

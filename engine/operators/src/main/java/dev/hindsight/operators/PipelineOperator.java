@@ -95,12 +95,7 @@ final class PipelineOperator implements Operator {
         run.count(step.counter(), 0, output.size());
         run.passed(output.size());
         long bytes = run.reserveNewColumns(input, output);
-        Batch rows = output.without(step.dead());
-        Cutoff cutoff = step.next() == null ? null : run.cutoffAfter(stages, input, rows);
-        boolean more =
-            cutoff == null
-                ? follow(step.next(), rows)
-                : cutoff.admit(run, rows, own -> follow(step.next(), own));
+        boolean more = passOn(stages, input, output.without(step.dead()), step.next());
         run.release(bytes);
         return more;
       }

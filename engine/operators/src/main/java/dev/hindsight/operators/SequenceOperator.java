@@ -110,7 +110,7 @@ final class SequenceOperator implements Operator {
         boolean more =
             cutoff == null
                 ? runFrom(at + 1, rows)
-                : cutoff.admit(run, rows, own -> runFrom(at + 1, own));
+                : cutoff.admit(run, rows, own -> runFrom(at + 1, own), () -> true);
         run.release(bytes);
         return more;
       }
