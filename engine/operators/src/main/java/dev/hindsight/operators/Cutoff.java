@@ -88,7 +88,10 @@ final class Cutoff {
     long finished;
     long watched;
     boolean givenUp;
-  }
+
+    /** Whether the threshold has heard of all rows. */
+ boolean isFinal;
+ }
 
   private static final class KeysTooLong extends RuntimeException {
     KeysTooLong() {
@@ -163,10 +166,10 @@ final class Cutoff {
       return sink.accept(rows);
     }
     state.finished += rows.size();
-    boolean watches =
-        state.watched
-            <= (long) WATCHED_BATCHES * run.batchRows()
-                + Math.max(state.reached, state.finished) / WATCHED_BATCHES;
+    long mostWatched =
+        (long) WATCHED_BATCHES * run.batchRows()
+            + Math.max(state.reached, state.finished) / WATCHED_BATCHES;
+    boolean watches = plan.exact() ? !state.isFinal : state.watched <= mostWatched;
     Ranked ranked =
         isActive(run, state) && (watches || state.threshold.isKnown())
             ? contenders(run, state, rows)
@@ -185,10 +188,21 @@ final class Cutoff {
     return ranked.rows.pushTo(sink);
   }
 
+  /** Hears that every row which may be needed has been through {@link #finish}. */
+  void settle(Run run) {
+    State state = run.local(this, State::new);
+    state.isFinal = true;
+    state.slice = Integer.MAX_VALUE;
+    try {
+      state.threshold.cut(keys -> ranks(run, keys));
+    } catch (KeysTooLong _) {
+      state.givenUp = true;
+    }
+  }
+
   private boolean isActive(Run run, State state) {
-    return !state.givenUp
-        && Math.max(state.reached, state.finished)
-            > Math.max(2L * plan.needed(), run.batchRows() / LEAST_PART_OF_BATCH);
+    long least = Math.max(2L * plan.needed(), run.batchRows() / LEAST_PART_OF_BATCH);
+    return !state.givenUp && (plan.exact() || Math.max(state.reached, state.finished) > least);
   }
 
   /** Rows with the ids of their keys, and ranks in which the best is lowest. */

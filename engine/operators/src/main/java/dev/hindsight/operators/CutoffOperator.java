@@ -1,4 +1,5 @@
 package dev.hindsight.operators;
+import java.util.function.Predicate;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -36,12 +37,22 @@ final class CutoffOperator implements Operator {
           if (run.holding(best, () -> bestFirst.gather(local, input, best, best::found))
               && !best.isVoid) {
             run.took(Shortcut.BEST_GROUPS_FIRST);
-            return best.batches.stream().allMatch(sink::accept);
+            Predicate<Sink> rows = into -> best.batches.stream().allMatch(into::accept);
+            return plan.exact() ? twice(run, rows, sink) : rows.test(sink);
           }
         }
       }
     }
-    return run.under(cutoff, () -> source.run(run, input, rows -> cutoff.finish(run, rows, sink)));
+    Predicate<Sink> rows = into -> run.under(cutoff, () -> source.run(run, input, into));
+    return plan.exact() ? twice(run, rows, sink) : rows.test(own -> cutoff.finish(run, own, sink));
+  }
+
+  /** Learns the threshold from all rows, and then passes on those that reach it. */
+  private boolean twice(Run run, Predicate<Sink> rows, Sink sink) {
+    boolean isWhole = rows.test(own -> cutoff.finish(run, own, _ -> true));
+    cutoff.settle(run);
+    run.took(Shortcut.CUTOFF_IN_STORE);
+    return isWhole && run.again(() -> rows.test(own -> cutoff.finish(run, own, sink)));
   }
 
   @Override

@@ -225,8 +225,10 @@ public sealed interface Plan {
    * many distinct tuples of the {@code identity}. It runs on one row at a time, and needs level 3.
    *
    * @param identity the slots of a group or a DISTINCT; with none, each row counts
+   * @param exact whether it leaves out every such row, so that all replicas give the same. It then
+   *     needs an identity, and runs its input twice
    */
-  record Cutoff(Plan input, Algebra.SortKey key, int[] identity, int needed) implements Plan {
+  record Cutoff(Plan input, Algebra.SortKey key, int[] identity, int needed, boolean exact) implements Plan {
     public static final int MAX_NEEDED = 4096;
 
     /** Whether one can serve an order of which so many rows are needed. */

@@ -65,6 +65,7 @@ public abstract class Run implements Scope {
   private @Nullable FirstMatches firstMatches;
   private @Nullable Split split;
   private @Nullable Cutoff cutoff;
+  private boolean repeats;
   private long rowsPassed;
   private long effort;
   private long reservedBytes;
@@ -367,9 +368,20 @@ public abstract class Run implements Scope {
   }
 
   public final void count(int item, long in, long out) {
-    if (item >= 0) {
+    if (item >= 0 && !repeats) {
       rowsIn[item] += in;
       rowsOut[item] += out;
+    }
+  }
+
+  /** Runs a plan for the second time, so that its rows are not counted again. */
+  final boolean again(BooleanSupplier plan) {
+    boolean outer = repeats;
+    repeats = true;
+    try {
+      return plan.getAsBoolean();
+    } finally {
+      repeats = outer;
     }
   }
 

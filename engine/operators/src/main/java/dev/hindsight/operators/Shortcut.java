@@ -55,6 +55,9 @@ public enum Shortcut {
   /** Rows that sort behind those which a LIMIT needs were dropped before the end of their join. */
   CUTOFF,
 
+  /** A store sent only the rows that a LIMIT may need, since no later step drops any. */
+  CUTOFF_IN_STORE,
+
   /** The first groups or distinct rows of an order were joined from the best values of an index. */
   BEST_GROUPS_FIRST,
 

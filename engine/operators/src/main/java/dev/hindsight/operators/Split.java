@@ -47,7 +47,7 @@ final class Split {
       case Plan.Match _, Plan.Conjunction _ -> isShareable(plan) ? plan : null;
       case Plan.Sequence(var stages) when !stages.isEmpty() && isShareable(plan) ->
           headOf(stages.getFirst().plan());
-      case Plan.Cutoff cutoff -> headOf(cutoff.input());
+      case Plan.Cutoff cutoff when !cutoff.exact() -> headOf(cutoff.input());
       case Plan.Pipeline pipeline
           when isShareable(plan)
               && !new PipelineOperator(pipeline).needsAllRows()

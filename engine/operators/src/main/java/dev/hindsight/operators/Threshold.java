@@ -66,8 +66,8 @@ final class Threshold {
     bytes = now;
   }
 
-  /** Keeps the best key of each of the best identities. */
-  private void cut(UnaryOperator<int[]> ranking) {
+  /** Keeps the best key of each of the best identities, and so is as tight as it can be. */
+  void cut(UnaryOperator<int[]> ranking) {
     int[][] all = new int[width()][];
     Arrays.setAll(all, candidates::column);
     int[][] identities = Arrays.copyOfRange(all, 1, all.length);

@@ -1,4 +1,5 @@
 package dev.hindsight.query.plan;
+import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes ORDER BY with LIMIT down through DISTINCT and GROUP BY, as a {@link Plan.Cutoff} on the
- * rows below them. A sort of plain rows makes its own.
+ * rows below them. A sort of plain rows makes its own. Either kind may have one in its first fragment too.
  *
  * <pre>
  * limit 20                           limit 20
@@ -23,25 +24,82 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Cutoffs {
+  /** In blind rows. A fragment with fewer is not worth running twice. */
+  private static final double LEAST_ROWS_IN_STORE = 64;
+
+  /** With no identity, each row counts. */
   private record Wanted(Algebra.SortKey key, Slots identity, int needed) {}
+
+  private final int blindRows;
 
   private final PlanBuilder builder;
 
   /** By the number of the block whose rows it is on. */
   private final Map<Integer, Wanted> wanted = new HashMap<>();
 
-  Cutoffs(PlanBuilder builder) {
+  Cutoffs(PlanBuilder builder, int blindRows) {
+ this.blindRows = blindRows;
     this.builder = builder;
   }
 
   /** The plan of a subquery's body, under its cutoff if it has one. */
   Plan around(Operation.Subquery subquery, Plan rows) {
     Wanted own = wanted.get(subquery.body().id());
-    if (own == null || !subquery.substituted().isEmpty() || !builder.mayUseThirdLevel()) {
+    if (own == null || own.identity.isEmpty() || !subquery.substituted().isEmpty() || !builder.mayUseThirdLevel()) {
       return rows;
     }
     builder.noted(own.key.value());
-    return new Plan.Cutoff(rows, own.key, own.identity.toArray(), own.needed);
+    return new Plan.Cutoff(rows, own.key, own.identity.toArray(), own.needed, false);
+  }
+
+  /**
+   * Whether a block's first fragment sends only its best rows. It may if each of them gives a row
+   * of the block, and it pays if they are few among many.
+   */
+  boolean isInStore(Block block, Part part) {
+    Wanted own = wanted.get(block.id());
+    if (own == null || part.site() == null || !part.before().unit() || !builder.mayShipThirdLevel()) {
+      return false;
+    }
+    Choices.Move last = part.moves().getLast();
+    Slots certain = certainAfter(block, part);
+    return last.rows() * last.fanOut() >= Math.max(LEAST_ROWS_IN_STORE * blindRows, 4.0 * own.needed)
+        && certain.containsAll(Slots.of(own.key.value().slots().boxed().toList()))
+        && (own.identity.isEmpty() || own.identity.meets(certain))
+        && keepsEveryRow(block, part);
+  }
+
+  /** The plan of such a fragment, whose rows hold some variables. */
+  Plan inStore(Block block, Part part, Plan rows, Slots held) {
+    Wanted own = requireNonNull(wanted.get(block.id()));
+    builder.noted(own.key.value());
+    Slots identity = (own.identity.isEmpty() ? held : own.identity).and(certainAfter(block, part));
+    return new Plan.Cutoff(rows, own.key, identity.toArray(), own.needed, true);
+  }
+
+  private static Slots certainAfter(Block block, Part part) {
+    return part.moves().stream()
+        .map(move -> block.item(move).variables().certain())
+        .reduce(Slots.NONE, Slots::plus);
+  }
+
+  /** Whether all the rest of a block is OPTIONALs, and BINDs of variables that nothing else binds. */
+  private static boolean keepsEveryRow(Block block, Part first) {
+    Slots sent = Slots.of(first.moves().stream().map(Choices.Move::position).toList());
+    Slots bound = Slots.NONE;
+    for (int position : sent.toArray()) {
+      bound = bound.plus(block.items().get(position).variables().possible());
+    }
+    for (int position = 0; position < block.items().size(); position++) {
+      Item item = block.items().get(position);
+      if (!sent.has(position)
+          && !(item.operation() instanceof Operation.Extension)
+          && !(item.operation() instanceof Operation.Assign(int slot, _) && !bound.has(slot))) {
+        return false;
+      }
+      bound = bound.plus(item.variables().possible());
+    }
+    return true;
   }
 
   /** Hears of a subquery before anything inside it is planned. */
@@ -66,9 +124,9 @@ final class Cutoffs {
       return;
     }
     if (!noteGroups(subquery.body(), keys.getFirst(), distinct, (int) needed)
-        && distinct != null
-        && !distinct.isEmpty()) {
-      wanted.put(subquery.body().id(), new Wanted(keys.getFirst(), distinct, (int) needed));
+        && (distinct == null || !distinct.isEmpty())) {
+      Slots identity = distinct == null ? Slots.NONE : distinct;
+      wanted.put(subquery.body().id(), new Wanted(keys.getFirst(), identity, (int) needed));
     }
   }
 

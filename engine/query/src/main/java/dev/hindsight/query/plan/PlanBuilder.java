@@ -65,6 +65,7 @@ public final class PlanBuilder {
   private final Leaves leaves;
   private final int keySlot;
   private final SubqueryPlans subqueries;
+  private final Cutoffs cutoffs;
   private final Merges merges;
   private final StarPlans stars;
   private final WalkPlans walks = new WalkPlans(this);
@@ -111,7 +112,8 @@ public final class PlanBuilder {
     this.leaves = leaves;
     keySlot = outline.slots();
     slots = keySlot + 1;
-    subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot, new Cutoffs(this));
+    cutoffs = new Cutoffs(this, choices.blindRows());
+ subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot, cutoffs);
     merges = new Merges(this, sources, choices);
     stars = new StarPlans(this, sources, leaves, choices.blindRows());
   }
@@ -262,8 +264,7 @@ public final class PlanBuilder {
       stages[at] =
           new Plan.Stage(
               at > 0 && at == forgetting ? new Plan.External(Operators.forgetting(plan)) : plan,
-              part.moves().size() == 1 && part.join() == null
-                  ? counter(item)
+              part.moves().size() == 1 && part.join() == null && !cutoffs.isInStore(block, part) ? counter(item)
                   : Plan.Stage.UNCOUNTED,
               mentioned.minus(wanted.live()).toArray(),
               shipped == null && mode == Mode.FRAGMENTS && !sources.isLocal(item.id())
@@ -417,6 +418,10 @@ public final class PlanBuilder {
       // The gateway could not stop the shard at each key's first match.
       plan = exists(plan, slots++, true);
     }
+    if (cutoffs.isInStore(block, part)
+        && !(reduction != null && reduction.modifier() instanceof Algebra.Order)) {
+      plan = cutoffs.inStore(block, part, plan, outputs);
+    }
     if (reduction != null) {
       plan = reduction.inShard(plan);
       expect(reduction.modifier(), block, reduction.needed());
@@ -539,6 +544,11 @@ public final class PlanBuilder {
   /** Whether what is being built stays here, or every replica can run the plans of level 3. */
   boolean mayUseThirdLevel() {
     return shipped == null || sources.catalog().level() >= Release.THIRD_LEVEL;
+  }
+
+  /** Whether a fragment may have the plans of level 3, and need not show each key that it reads. */
+  boolean mayShipThirdLevel() {
+    return mode == Mode.FRAGMENTS && sources.catalog().level() >= Release.THIRD_LEVEL;
   }
 
   /** Whether what is being built will run in a shard. */

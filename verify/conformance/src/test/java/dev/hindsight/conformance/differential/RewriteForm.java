@@ -133,7 +133,9 @@ enum RewriteForm {
       "SELECT ?k ?d %from { { SELECT DISTINCT ?k ?d { %sorted %where } } } ORDER BY %key ?k STR(?k) DATATYPE(?k) ?d %page"),
 
   FIRST_GROUPS(
-      Set.of(Shortcut.BEST_GROUPS_FIRST),
+      Set.of(Shortcut.BEST_GROUPS_FIRST, Shortcut.CUTOFF_IN_STORE),
+      "SELECT ?a ?k ?b %from { ?a %link ?k OPTIONAL { ?k %edge ?b } } ORDER BY %key ?k ?a ?b %page",
+      "SELECT DISTINCT ?a ?b %from { ?a :p2 ?k ; %link ?h OPTIONAL { ?h %edge ?b } } ORDER BY %key ?a ?b %page",
       "SELECT ?a ?k (COUNT(?b) AS ?n) %from { ?a :p0 ?k OPTIONAL { ?k %edge ?b } } GROUP BY ?a ?k ORDER BY ?k ?a LIMIT 1",
       "SELECT ?a (MAX(?k) AS ?n) %from { ?a :p0 ?k } GROUP BY ?a ORDER BY DESC(?n) ?a LIMIT 1",
       "SELECT DISTINCT ?a %from { ?a :p0 ?k FILTER(?a != %node) } ORDER BY DESC(?k) ?a LIMIT 1"),
