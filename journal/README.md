@@ -59,6 +59,8 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Counted rows](counted-rows.md) | Equal rows merge, unread branches are counted once for each key, and branches that are read apart are laid side by side. |
 | [Path search](path-search.md) | A path with two known ends is explored from both, with equal effort after a head start. |
 | [Paths from many starts](paths-from-many-starts.md) | What the reader needs picks one search from a set, a search back from goals, components, or counting by words. |
+| [Known values](known-values.md) | A rename runs either way, a disjunction becomes a union, a computed key is hashed, and functions are cached by id. |
+| [First pages](cutoffs.md) | Rows that sort behind a LIMIT are dropped where their key is bound, by a threshold that is learned during the run. |
 | [Joins by value](value-joins.md) | A product before a filter on equality becomes a look-up or a hash join, and rows with unbound keys are hashed in groups. |
 | [Cycles](cycles.md) | Each row closes a cycle from its shorter list, in a shard and across stores. |
 | [Intersections](intersections.md) | Two lists bind a variable at once, through bitmaps. What an index entry costs, and counts against DuckDB. |

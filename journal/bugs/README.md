@@ -780,6 +780,12 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A compressed file whose last members were zeros loaded in part](zeroed-compressed-file-loads-in-part.md)
 - [Files of a zip were skipped without notice](zip-files-skipped-without-notice.md)
 - [A damaged zip loaded in part](zip-loads-in-part.md)
+- [A renamed variable hid its known value](renamed-variable-hides-its-value.md)
+- [A filter on either end of a triple scanned everything](filter-on-either-end-scans-everything.md)
+- [A join on a computed key tried every pair](join-on-computed-key-tries-every-pair.md)
+- [A first page of groups made every group](first-page-with-lists-groups-everything.md)
+- [A cast was redone for every row](casts-are-redone-for-every-row.md)
+- [Dates compared slowly in a join](dates-compare-slowly-in-a-join.md)
 - [A zip's patches changed order with the name of their folder](zip-patch-order-depends-on-its-folder.md)
 - [The order of an archive's patches depended on how it was packed](zip-patch-order-depends-on-packing.md)
 - [A zip's patches of one number were reordered](zipped-patches-of-one-day-are-reordered.md)

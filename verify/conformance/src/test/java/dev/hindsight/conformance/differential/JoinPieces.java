@@ -128,6 +128,7 @@ record JoinPieces(Random random) {
               "{ ?a %edge ?k . ?k %edge ?h } UNION { ?a :p2 ?k }",
               "?a %edge ?k FILTER NOT EXISTS { ?k %edge ?h . ?h %edge ?a }");
       case "%key" -> pick("?k", "DESC(?k)", "DESC(STR(?k))", "(?k + 1)", "DESC(COALESCE(?k, ?a))");
+      case "%spelling" -> "?k STR(?k) DATATYPE(?k)";
       case "%page" -> pick("LIMIT 1", "LIMIT 2", "LIMIT 3 OFFSET 1");
       case "%known" ->
           pick(

@@ -122,20 +122,24 @@ enum RewriteForm {
 
   FIRST_PAGES(
       Set.of(Shortcut.CUTOFF),
-      "SELECT ?a ?k ?d %from { %sorted %where } ORDER BY %key ?k STR(?k) DATATYPE(?k) ?a ?d %page",
-      "SELECT DISTINCT ?a ?k %from { %sorted %where } ORDER BY %key ?k STR(?k) DATATYPE(?k) ?a %page",
+      "SELECT ?a ?k ?d %from { %sorted %where } ORDER BY %key %spelling ?a ?d %page",
+      "SELECT DISTINCT ?a ?k %from { %sorted %where } ORDER BY %key %spelling ?a %page",
       "SELECT DISTINCT ?d %from { %where %sorted } ORDER BY %key ?d %page",
-      "SELECT ?a ?k (%aggregate AS ?n) %from { %sorted %where } GROUP BY ?a ?k ORDER BY %key ?k STR(?k) DATATYPE(?k) ?a %page",
+      "SELECT ?a ?k (%aggregate AS ?n) %from { %sorted %where } GROUP BY ?a ?k ORDER BY %key %spelling ?a %page",
       "SELECT (?k AS ?j) (COUNT(*) AS ?n) %from { %sorted %join } GROUP BY ?k HAVING(COUNT(*) > 2) ORDER BY ?j STR(?j) DATATYPE(?j) %page",
       "SELECT DISTINCT (?k AS ?j) %from { %sorted %join } GROUP BY ?k ?b ORDER BY DESC(?j) STR(?j) DATATYPE(?j) %page",
       "SELECT ?d (MAX(?k) AS ?n) %from { %sorted %where } GROUP BY ?d ORDER BY DESC(?n) ?d %page",
       "SELECT ?d (MIN(?k) AS ?n) %from { %sorted %where } GROUP BY ?d ORDER BY ?n ?d %page",
-      "SELECT ?k ?d %from { { SELECT DISTINCT ?k ?d { %sorted %where } } } ORDER BY %key ?k STR(?k) DATATYPE(?k) ?d %page"),
+      "SELECT ?k ?d %from { { SELECT DISTINCT ?k ?d { %sorted %where } } } ORDER BY %key %spelling ?d %page"),
+
+  FIRST_FRAGMENT(
+      Set.of(Shortcut.CUTOFF_IN_STORE),
+      "SELECT ?a ?k ?b %from { ?a :p0 ?k OPTIONAL { ?k %edge ?b } } ORDER BY %key ?k ?a ?b LIMIT 1",
+      "SELECT ?k (COUNT(?b) AS ?n) %from { ?a :p0 ?k OPTIONAL { ?a :p2 ?b } } GROUP BY ?k ORDER BY DESC(?k) LIMIT 2",
+      "SELECT DISTINCT ?a ?b %from { ?a :p2 ?k ; :p0 ?h OPTIONAL { ?h %edge ?b } } ORDER BY %key ?a ?b %page"),
 
   FIRST_GROUPS(
-      Set.of(Shortcut.BEST_GROUPS_FIRST, Shortcut.CUTOFF_IN_STORE),
-      "SELECT ?a ?k ?b %from { ?a %link ?k OPTIONAL { ?k %edge ?b } } ORDER BY %key ?k ?a ?b %page",
-      "SELECT DISTINCT ?a ?b %from { ?a :p2 ?k ; %link ?h OPTIONAL { ?h %edge ?b } } ORDER BY %key ?a ?b %page",
+      Set.of(Shortcut.BEST_GROUPS_FIRST),
       "SELECT ?a ?k (COUNT(?b) AS ?n) %from { ?a :p0 ?k OPTIONAL { ?k %edge ?b } } GROUP BY ?a ?k ORDER BY ?k ?a LIMIT 1",
       "SELECT ?a (MAX(?k) AS ?n) %from { ?a :p0 ?k } GROUP BY ?a ORDER BY DESC(?n) ?a LIMIT 1",
       "SELECT DISTINCT ?a %from { ?a :p0 ?k FILTER(?a != %node) } ORDER BY DESC(?k) ?a LIMIT 1"),
