@@ -406,8 +406,12 @@ public final class PlanBuilder {
     if (reduction != null) {
       SubqueryModifiers.expressions(reduction.modifier()).forEach(this::noted);
     }
+    if (cutoffs.isInStore(block, part)
+        && !(reduction != null && reduction.modifier() instanceof Algebra.Order)) {
+      plan = cutoffs.inStore(block, part, plan, outputs);
+    }
     if (site.subjects().needFilter()) {
-      plan = StarPlans.picking(plan, site, newParameter(), tested.minus(outputs));
+ plan = StarPlans.picking(plan, site, newParameter(), tested.minus(outputs));
     }
     boolean distinct = demand.distinct() && !outputs.containsAll(bindable.minus(settled));
     if (enclosingExists > 0
@@ -418,10 +422,7 @@ public final class PlanBuilder {
       // The gateway could not stop the shard at each key's first match.
       plan = exists(plan, slots++, true);
     }
-    if (cutoffs.isInStore(block, part)
-        && !(reduction != null && reduction.modifier() instanceof Algebra.Order)) {
-      plan = cutoffs.inStore(block, part, plan, outputs);
-    }
+    
     if (reduction != null) {
       plan = reduction.inShard(plan);
       expect(reduction.modifier(), block, reduction.needed());

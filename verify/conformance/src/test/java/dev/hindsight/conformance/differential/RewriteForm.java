@@ -136,6 +136,7 @@ enum RewriteForm {
       Set.of(Shortcut.CUTOFF_IN_STORE),
       "SELECT ?a ?k ?b %from { ?a :p0 ?k OPTIONAL { ?k %edge ?b } } ORDER BY %key ?k ?a ?b LIMIT 1",
       "SELECT ?k (COUNT(?b) AS ?n) %from { ?a :p0 ?k OPTIONAL { ?a :p2 ?b } } GROUP BY ?k ORDER BY DESC(?k) LIMIT 2",
+      "SELECT ?a ?k ?b %from { ?a :p0 ?k OPTIONAL { ?a :p2 ?b } } GROUP BY ?a ?k ?b ORDER BY (?k = %node) ?k ?a STR(?b) DATATYPE(?b) LIMIT 1",
       "SELECT DISTINCT ?a ?b %from { ?a :p2 ?k ; :p0 ?h OPTIONAL { ?h %edge ?b } } ORDER BY %key ?a ?b %page"),
 
   FIRST_GROUPS(
