@@ -53,3 +53,7 @@ They were 7% of the heavy workload's sorted and grouped shapes. Nanoseconds a ro
 | And copying without the general key | 44 | 48 | 84 |
 
 Copying the table cost more than missing the cache.
+
+## Light queries
+
+The stand-in at a million edges took 0.79 ms of CPU a query before the first five changes and the gateway's cutoff, and 0.62 ms after. Those are single runs of 15 s on a busy machine, so they show only that nothing large was lost.

@@ -158,7 +158,7 @@ final class DistinctAccumulator implements Accumulator {
     // Copying costs more than the probes, so a small table grows in long steps.
     table = new int[Math.multiplyExact(old.length < LARGE_TABLE / 4 ? 4 : 2, old.length)];
     bucketMask = table.length / width - 1;
- scope.checkpoint();
+    scope.checkpoint();
     int visited = 0;
     for (int at = 0; at < old.length; at += width) {
       if (old[at] != 0) {

@@ -193,11 +193,7 @@ final class ConjunctionOperator implements Operator {
 
       /** Runs this member and the next as one. */
       private int intersect(Intersection both, MatchOperator.@Nullable Watch watch) {
-        int done =
-            both.join(
-                allowance,
-                watch,
-                closed -> passOn(both.after(step), closed));
+        int done = both.join(allowance, watch, closed -> passOn(both.after(step), closed));
         if (restart != null) {
           both.uncount();
         }

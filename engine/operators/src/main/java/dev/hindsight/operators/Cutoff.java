@@ -1,5 +1,4 @@
 package dev.hindsight.operators;
-import java.util.function.BooleanSupplier;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Terms;
@@ -10,6 +9,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,8 +90,8 @@ final class Cutoff {
     boolean givenUp;
 
     /** Whether the threshold has heard of all rows. */
- boolean isFinal;
- }
+    boolean isFinal;
+  }
 
   private static final class KeysTooLong extends RuntimeException {
     KeysTooLong() {
@@ -135,7 +135,8 @@ final class Cutoff {
     for (int slot : keySlots) {
       int[] column = rows.columns()[slot];
       if (JoinTable.anyUnbound(column, rows.size())) {
-        return rows.where(row -> column[row] != Terms.UNBOUND).pushTo(own -> admit(run, own, later, flush))
+        return rows.where(row -> column[row] != Terms.UNBOUND)
+                .pushTo(own -> admit(run, own, later, flush))
             && later.accept(rows.where(row -> column[row] == Terms.UNBOUND));
       }
     }

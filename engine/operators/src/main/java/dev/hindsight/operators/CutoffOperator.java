@@ -1,8 +1,8 @@
 package dev.hindsight.operators;
-import java.util.function.Predicate;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

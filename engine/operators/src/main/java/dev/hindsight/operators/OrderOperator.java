@@ -56,7 +56,8 @@ final class OrderOperator implements Operator {
     Plan input = order.needed() <= MIN_ROWS_BETWEEN_CUTS ? TopGroups.inputOf(order) : order.input();
     return Plan.Cutoff.suits(order.keys(), order.needed()) && Cutoff.joins(input)
         ? new CutoffOperator(
-            new Plan.Cutoff(input, order.keys().getFirst(), new int[0], (int) order.needed(), false),
+            new Plan.Cutoff(
+                input, order.keys().getFirst(), new int[0], (int) order.needed(), false),
             false)
         : Operators.compile(input);
   }

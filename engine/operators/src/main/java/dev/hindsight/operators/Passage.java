@@ -94,7 +94,7 @@ abstract class Passage implements IdHolder {
    */
   final boolean passOn(List<?> steps, Batch input, Batch output, @Nullable JoinStep next) {
     Cutoff cutoff = run.cutoffAfter(steps, input, output);
-    return cutoff == null || next == null
+    return (cutoff == null || next == null)
         ? follow(next, output)
         : cutoff.admit(run, output, rows -> follow(next, rows), () -> flushFrom(next));
   }

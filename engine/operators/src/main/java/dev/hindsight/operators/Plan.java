@@ -228,7 +228,8 @@ public sealed interface Plan {
    * @param exact whether it leaves out every such row, so that all replicas give the same. It then
    *     needs an identity, and runs its input twice
    */
-  record Cutoff(Plan input, Algebra.SortKey key, int[] identity, int needed, boolean exact) implements Plan {
+  record Cutoff(Plan input, Algebra.SortKey key, int[] identity, int needed, boolean exact)
+      implements Plan {
     public static final int MAX_NEEDED = 4096;
 
     /** Whether one can serve an order of which so many rows are needed. */

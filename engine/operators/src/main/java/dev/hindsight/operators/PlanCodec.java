@@ -87,7 +87,9 @@ public final class PlanCodec {
       case Plan.Cutoff(var input, var key, var identity, var needed, var exact) ->
           expression(write(out.number(27), input), key.value())
               .bool(key.descending())
-              .ints(identity).number(needed).bool(exact);
+              .ints(identity)
+              .number(needed)
+              .bool(exact);
       case Plan.Distinct(var input, var slots) -> write(out.number(14), input).ints(slots);
       case Plan.Window(var input, var offset, var limit) ->
           write(out.number(15), input).number(offset).number(limit);
@@ -166,7 +168,8 @@ public final class PlanCodec {
               child.get(),
               new Algebra.SortKey(AlgebraCodec.readExpression(in), in.bool()),
               in.ints(),
-              in.below(Plan.Cutoff.MAX_NEEDED + 1), in.bool());
+              in.below(Plan.Cutoff.MAX_NEEDED + 1),
+              in.bool());
       case 14 -> new Plan.Distinct(child.get(), in.ints());
       case 15 -> new Plan.Window(child.get(), rows(in), rows(in));
       case 16 -> new Plan.Count(pattern(child.get()), in.natural());

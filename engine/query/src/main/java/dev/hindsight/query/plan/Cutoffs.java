@@ -1,4 +1,5 @@
 package dev.hindsight.query.plan;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Aggregate;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes ORDER BY with LIMIT down through DISTINCT and GROUP BY, as a {@link Plan.Cutoff} on the
- * rows below them. A sort of plain rows makes its own. Either kind may have one in its first fragment too.
+ * rows below them. A sort of plain rows makes its own. Either kind may have one in its first
+ * fragment too.
  *
  * <pre>
  * limit 20                           limit 20
@@ -38,14 +40,17 @@ final class Cutoffs {
   private final Map<Integer, Wanted> wanted = new HashMap<>();
 
   Cutoffs(PlanBuilder builder, int blindRows) {
- this.blindRows = blindRows;
+    this.blindRows = blindRows;
     this.builder = builder;
   }
 
   /** The plan of a subquery's body, under its cutoff if it has one. */
   Plan around(Operation.Subquery subquery, Plan rows) {
     Wanted own = wanted.get(subquery.body().id());
-    if (own == null || own.identity.isEmpty() || !subquery.substituted().isEmpty() || !builder.mayUseThirdLevel()) {
+    if (own == null
+        || own.identity.isEmpty()
+        || !subquery.substituted().isEmpty()
+        || !builder.mayUseThirdLevel()) {
       return rows;
     }
     builder.noted(own.key.value());
@@ -58,12 +63,16 @@ final class Cutoffs {
    */
   boolean isInStore(Block block, Part part) {
     Wanted own = wanted.get(block.id());
-    if (own == null || part.site() == null || !part.before().unit() || !builder.mayShipThirdLevel()) {
+    if (own == null
+        || part.site() == null
+        || !part.before().unit()
+        || !builder.mayShipThirdLevel()) {
       return false;
     }
     Choices.Move last = part.moves().getLast();
     Slots certain = certainAfter(block, part);
-    return last.rows() * last.fanOut() >= Math.max(LEAST_ROWS_IN_STORE * blindRows, 4.0 * own.needed)
+    return last.rows() * last.fanOut()
+            >= Math.max(LEAST_ROWS_IN_STORE * blindRows, 4.0 * own.needed)
         && certain.containsAll(Slots.of(own.key.value().slots().boxed().toList()))
         && (own.identity.isEmpty() || own.identity.meets(certain))
         && keepsEveryRow(block, part);
@@ -83,7 +92,9 @@ final class Cutoffs {
         .reduce(Slots.NONE, Slots::plus);
   }
 
-  /** Whether all the rest of a block is OPTIONALs, and BINDs of variables that nothing else binds. */
+  /**
+   * Whether all the rest of a block is OPTIONALs, and BINDs of variables that nothing else binds.
+   */
   private static boolean keepsEveryRow(Block block, Part first) {
     Slots sent = Slots.of(first.moves().stream().map(Choices.Move::position).toList());
     Slots bound = Slots.NONE;

@@ -113,7 +113,7 @@ public final class PlanBuilder {
     keySlot = outline.slots();
     slots = keySlot + 1;
     cutoffs = new Cutoffs(this, choices.blindRows());
- subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot, cutoffs);
+    subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot, cutoffs);
     merges = new Merges(this, sources, choices);
     stars = new StarPlans(this, sources, leaves, choices.blindRows());
   }
@@ -264,7 +264,8 @@ public final class PlanBuilder {
       stages[at] =
           new Plan.Stage(
               at > 0 && at == forgetting ? new Plan.External(Operators.forgetting(plan)) : plan,
-              part.moves().size() == 1 && part.join() == null && !cutoffs.isInStore(block, part) ? counter(item)
+              part.moves().size() == 1 && part.join() == null && !cutoffs.isInStore(block, part)
+                  ? counter(item)
                   : Plan.Stage.UNCOUNTED,
               mentioned.minus(wanted.live()).toArray(),
               shipped == null && mode == Mode.FRAGMENTS && !sources.isLocal(item.id())
@@ -411,7 +412,7 @@ public final class PlanBuilder {
       plan = cutoffs.inStore(block, part, plan, outputs);
     }
     if (site.subjects().needFilter()) {
- plan = StarPlans.picking(plan, site, newParameter(), tested.minus(outputs));
+      plan = StarPlans.picking(plan, site, newParameter(), tested.minus(outputs));
     }
     boolean distinct = demand.distinct() && !outputs.containsAll(bindable.minus(settled));
     if (enclosingExists > 0
@@ -422,7 +423,7 @@ public final class PlanBuilder {
       // The gateway could not stop the shard at each key's first match.
       plan = exists(plan, slots++, true);
     }
-    
+
     if (reduction != null) {
       plan = reduction.inShard(plan);
       expect(reduction.modifier(), block, reduction.needed());
