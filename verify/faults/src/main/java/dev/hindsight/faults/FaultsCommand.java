@@ -103,7 +103,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, stars, streams, rollbacks, standby, splits; or all.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins.")
   private @Nullable List<String> features;
 
   @Option(
@@ -245,7 +245,9 @@ public final class FaultsCommand implements Callable<Integer> {
     for (String name : features == null ? List.<String>of() : features) {
       List<Feature> named =
           EnumSet.complementOf(EnumSet.of(Feature.UPGRADE)).stream()
-              .filter(feature -> name.equals("all") || name.equals(feature.label()))
+              .filter(
+                  feature ->
+                      name.equals("all") ? feature != Feature.JOINS : name.equals(feature.label()))
               .toList();
       require(!named.isEmpty(), "there is no feature '" + name + "'; see --help");
       chosen.addAll(named);

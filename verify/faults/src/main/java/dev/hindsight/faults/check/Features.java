@@ -7,8 +7,11 @@ import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Route;
+import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.history.View.Shape;
+import dev.hindsight.faults.model.Web;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -36,6 +39,7 @@ record Features(History history, Verdict verdict) {
         answers("groups", Route.VIEW, read -> read.view().shape() == Shape.GROUPS);
         answers("rankings", Route.VIEW, read -> read.view().shape() == Shape.RANKING);
       }
+      case JOINS -> Web.SHAPES.forEach(this::joins);
       case PATCHES -> writes("patches", LEAST_REQUESTS, change -> change instanceof Change.Patch);
       case ROLLBACKS ->
           writes(
@@ -68,6 +72,24 @@ record Features(History history, Verdict verdict) {
       case SPLITS -> need(1, "splits", history.splits().stream());
       case UPGRADE ->
           need(1, "upgrades", history.episodes().stream().filter(Episode::raisesTheLevel));
+    }
+  }
+
+  private void joins(Shape shape) {
+    for (Route route : List.of(Route.COPY, Route.STORES)) {
+      answers("answers of " + shape, route, read -> read.view().shape() == shape);
+    }
+    Setting setting = history.setting();
+    // Some shortcuts need a whole copy, and an earlier release has none.
+    if (setting.routes().contains(Route.COPY)
+        && setting.copiesHoldAll()
+        && !setting.features().contains(Feature.UPGRADE)) {
+      Set<String> taken = history.copies().shortcuts().getOrDefault(shape, Set.of());
+      List<String> meant = Web.SHORTCUTS.getOrDefault(shape, List.of());
+      verdict.expect(
+          Promise.EXERCISED,
+          taken.containsAll(meant),
+          () -> "%s took the shortcuts %s, and not all of %s".formatted(shape, taken, meant));
     }
   }
 

@@ -12,6 +12,7 @@ public sealed interface Change {
         || this instanceof Patch
         || this instanceof LoadFixtures
         || this instanceof LoadNarrowForks
+        || this instanceof LoadWeb
         || this instanceof LoadRoll
         || this instanceof Restock
         || (this instanceof Graph graph && graph.method() != Graph.Method.DELETE);
@@ -78,6 +79,9 @@ public sealed interface Change {
 
   /** Loads what history is misled with. */
   record LoadNarrowForks() implements Change {}
+
+  /** Loads the links that many-to-many joins follow. */
+  record LoadWeb() implements Change {}
 
   /** Loads one part of the roll, which then never changes. */
   record LoadRoll(int part) implements Change {}

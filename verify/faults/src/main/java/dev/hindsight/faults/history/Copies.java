@@ -9,10 +9,16 @@ import java.util.Set;
  *
  * @param rebuilds how often a running gateway was seen to replace its copy
  * @param wholeStars how many runs they were seen to send a star whole to several stores
+ * @param shortcuts those that they listed when they analysed each shape
  * @param unread the gateways that never finished their last read of everything
  */
 public record Copies(
-    long rebuilds, long wholeStars, List<Size> sizes, List<Pause> pauses, List<Integer> unread) {
+    long rebuilds,
+    long wholeStars,
+    Map<View.Shape, Set<String>> shortcuts,
+    List<Size> sizes,
+    List<Pause> pauses,
+    List<Integer> unread) {
   /** A copy's memory, and its limit, at one time. */
   public record Size(int gateway, long micros, long bytes, long limitBytes) {}
 

@@ -10,6 +10,8 @@ public enum Feature {
   PATCHES,
   /** Grouped and ranked views. */
   GROUPS,
+  /** Many-to-many joins that take shortcuts. Only its own name turns it on. */
+  JOINS,
   /** The change stream of a token for some stores. */
   STREAMS,
   ROLLBACKS,

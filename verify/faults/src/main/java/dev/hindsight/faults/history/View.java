@@ -56,6 +56,16 @@ public record View(Shape shape, long key, int hidden) {
     TAGS,
     /** The number of stamps on a batch of records that two stores divide: a star. */
     CASES,
+    /** The walks along links from a field's entries, counted by their middle. */
+    CHAIN,
+    /** The number of a field's entries whose topic uses their source. */
+    TRIANGLES,
+    /** What a path reaches from all the desks of a field, without repeats. */
+    FED,
+    /**
+     * The first pairs of a source and a topic that uses it, with the number of the topic's entries.
+     */
+    FIRST_PAGE,
     /** The names on the roll: so many rows from one shard that a gateway's notes go to a file. */
     ROLL,
     /** A predicate that nobody writes, so that no store is asked. */

@@ -1,9 +1,13 @@
 package dev.hindsight.faults.load;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hindsight.faults.history.Copies;
+import dev.hindsight.faults.history.View;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -24,6 +28,7 @@ public final class CopyWatch {
   private final Gateways gateways;
   private final Map<Integer, Long> builds = new ConcurrentHashMap<>();
   private final Map<Integer, Long> starRuns = new ConcurrentHashMap<>();
+  private final Map<View.Shape, Set<String>> shortcuts = new ConcurrentHashMap<>();
   private final AtomicLong wholeStars = new AtomicLong();
   private final AtomicLong rebuilds = new AtomicLong();
   private final Collection<Copies.Size> sizes = new ConcurrentLinkedQueue<>();
@@ -53,6 +58,21 @@ public final class CopyWatch {
               reply.exchange().start(),
               metrics.getOrDefault("bytes", Long.MAX_VALUE),
               metrics.getOrDefault("limit_bytes", 0L)));
+    }
+    return true;
+  }
+
+  /** Has a gateway run a query, and notes the shortcuts that it took. */
+  boolean analyze(int gateway, View.Shape shape, String query)
+      throws IOException, InterruptedException {
+    String path = "/explain?analyze=true&cache=off&query=" + URLEncoder.encode(query, UTF_8) + "&";
+    Gateways.Text reply = gateways.manage(gateway, "GET", path, "");
+    if (reply.exchange().succeeded()) {
+      Set<String> taken = shortcuts.computeIfAbsent(shape, _ -> ConcurrentHashMap.newKeySet());
+      new ObjectMapper()
+          .readTree(reply.body())
+          .findPath("shortcuts")
+          .forEach(name -> taken.add(name.asText()));
     }
     return true;
   }
@@ -90,6 +110,11 @@ public final class CopyWatch {
 
   Copies finish(List<Integer> unread) {
     return new Copies(
-        rebuilds.get(), wholeStars.get(), List.copyOf(sizes), List.copyOf(pauses), unread);
+        rebuilds.get(),
+        wholeStars.get(),
+        Map.copyOf(shortcuts),
+        List.copyOf(sizes),
+        List.copyOf(pauses),
+        unread);
   }
 }

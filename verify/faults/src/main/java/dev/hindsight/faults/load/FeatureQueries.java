@@ -7,6 +7,7 @@ import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
 import dev.hindsight.faults.model.Entries;
+import dev.hindsight.faults.model.Web;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -15,13 +16,18 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 
-/** Asks for searches, grouped and ranked aggregates, stars, and past versions. */
+/**
+ * Asks for searches, grouped and ranked aggregates, stars, many-to-many joins, and past versions.
+ */
 final class FeatureQueries {
   /** With a request's deadline, that stays within the minute for which a version is kept. */
   private static final long OLDEST_MICROS = 45_000_000;
 
   /** A gateway proves a star after about ten reads. */
   private static final double STAR_READS_PER_SECOND = 4;
+
+  /** Enough for each shape to be answered by each route within a minute. */
+  private static final double JOIN_READS_PER_SECOND = 8;
 
   private final Gateways gateways;
   private final Recorder recorder;
@@ -65,6 +71,15 @@ final class FeatureQueries {
     }
     if (features.contains(Feature.VERSIONS)) {
       streams.reads(2 * rate, random -> () -> askOfThePast(anyView(features, random), random));
+    }
+    if (features.contains(Feature.JOINS)) {
+      streams.reads(
+          JOIN_READS_PER_SECOND,
+          random -> withAnyRights(Web.view(random), Questions.everyMode(random), random));
+      if (features.contains(Feature.VERSIONS)) {
+        streams.reads(
+            JOIN_READS_PER_SECOND / 4, random -> () -> askOfThePast(Web.view(random), random));
+      }
     }
   }
 

@@ -22,6 +22,7 @@ import dev.hindsight.faults.model.Entries;
 import dev.hindsight.faults.model.Forks;
 import dev.hindsight.faults.model.Requests;
 import dev.hindsight.faults.model.Tags;
+import dev.hindsight.faults.model.Web;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -114,6 +115,9 @@ public final class Workload implements AutoCloseable {
             new Change.Setup(), new Change.LoadFixtures(), new Change.Load(fresh(FIRST_ENTRIES)))) {
       recorder.prepare(change);
     }
+    if (setting.features().contains(Feature.JOINS)) {
+      recorder.prepare(new Change.LoadWeb());
+    }
     storesFound = gateways.stores(0);
     loadBegan = clock.micros();
     streams.reads(readsPerSecond, random -> ask(questions.view(random), anyMode(random)));
@@ -177,6 +181,13 @@ public final class Workload implements AutoCloseable {
     if (features.contains(Feature.SPLITS) || features.contains(Feature.VERSIONS)) {
       streams.reads(1, _ -> shards::look);
     }
+    if (features.contains(Feature.JOINS)) {
+      streams.reads(2, random -> analyze(Web.view(random)));
+    }
+  }
+
+  private Callable<?> analyze(View view) {
+    return () -> copies.analyze(gateways.choose(), view.shape(), requests.query(view));
   }
 
   /** For a reader of the change stream who lacks the first store. */

@@ -51,6 +51,10 @@ public final class Effects {
               new View(Shape.NARROW_FORK, key), Digest.ofNumber(Forks.NARROW.sharedEnds(key)));
         }
       }
+      case Change.LoadWeb _ ->
+          homes.hiddenMasks().stream()
+              .filter(hidden -> homes.shows(hidden, Web.HOME))
+              .forEach(hidden -> Web.ownEffects(hidden, effects::add));
       case Change.LoadRoll(int part) -> effects.add(View.ROLL, Roll.rows(part));
       case Change.Retag(int gaining, _) -> {
         effects.add(Tags.viewOf(gaining), Digest.ofNumber(1));
@@ -101,6 +105,7 @@ public final class Effects {
       case Change.Setup _,
           Change.LoadFixtures _,
           Change.LoadNarrowForks _,
+          Change.LoadWeb _,
           Change.LoadRoll _,
           Change.Retag _,
           Change.Ballast _,
@@ -131,9 +136,20 @@ public final class Effects {
           NOTHING,
           MEMO,
           SEARCH,
+          FED,
           RANKING ->
           Digest.ofRow(row);
-      case COUNT, COUNT_EXISTS, PANEL, UNCITED, CELL, FORK, RARE_FORK, NARROW_FORK, TAGS, CASES ->
+      case COUNT,
+          COUNT_EXISTS,
+          PANEL,
+          UNCITED,
+          CELL,
+          FORK,
+          RARE_FORK,
+          NARROW_FORK,
+          TAGS,
+          CASES,
+          TRIANGLES ->
           Digest.ofNumber(Long.parseLong(row));
       case GRAPH, GRAPH_GET -> Graphs.ofRow(row);
       case GROUPS -> {
@@ -143,6 +159,11 @@ public final class Effects {
         yield entries == 0
             ? Digest.ofRow(row)
             : group(cells.get(0), entries, Long.parseLong(cells.get(2)));
+      }
+      case CHAIN, FIRST_PAGE -> {
+        int comma = row.lastIndexOf(',');
+        long count = Long.parseLong(row.substring(comma + 1));
+        yield count == 0 ? Digest.ofRow(row) : Digest.ofRow(row.substring(0, comma)).times(count);
       }
       case BALANCES -> {
         int comma = row.indexOf(',');
@@ -197,6 +218,9 @@ public final class Effects {
     }
     if (Homes.ofTopic(entry).stream().noneMatch(place -> homes.shows(hidden, place))) {
       return;
+    }
+    if (homes.shows(hidden, Web.HOME)) {
+      Web.effectsOf(entry, cites, hidden, (view, effect) -> add(view, effect.times(sign)));
     }
     String parts = (cites ? "source/" + source : "") + "," + (hasNote ? note.length() : "");
     row(new View(Shape.PARTS, topic, hidden), name + "," + parts, sign);

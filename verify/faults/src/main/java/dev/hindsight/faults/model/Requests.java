@@ -107,6 +107,10 @@ public final class Requests {
           expand(key < Entries.FIRST_GROUP ? "SELECT ?a {" + value(key, "?a") + "}" : size(key));
       case TAGS -> expand(Tags.query(key));
       case CASES -> expand(Cases.query(key));
+      case CHAIN -> expand(Web.chain(key));
+      case TRIANGLES -> expand(Web.triangles(key));
+      case FED -> expand(Web.fed(key));
+      case FIRST_PAGE -> expand(Web.firstPage(key));
       case GRAPH -> expand("SELECT ?s ?p ?o {GRAPH <~graph/%d> {?s ?p ?o}}".formatted(key));
       case GRAPH_GET -> "";
       case NOTHING -> expand("SELECT ?s {?s <~nothing> ?o}");
@@ -165,6 +169,11 @@ public final class Requests {
                   .formatted(rows("D ", quads(removed)), rows("A ", with(receipt, quads(added))));
           case Change.LoadFixtures _ -> lines(with(receipt, fixtures()));
           case Change.LoadNarrowForks _ -> lines(with(receipt, quads(Forks.NARROW)));
+          case Change.LoadWeb _ ->
+              lines(
+                  with(
+                      receipt,
+                      Web.triples().stream().map(triple -> quad(Web.HOME, triple)).toList()));
           case Change.LoadRoll(int part) ->
               lines(with(receipt, Roll.triples(part).map(triple -> quad(0, triple)).toList()));
           case Change.Retag(int gaining, int losing) ->

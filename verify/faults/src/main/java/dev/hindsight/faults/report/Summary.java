@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -38,6 +39,9 @@ public final class Summary {
         .append(history.copies().rebuilds());
     text.append("\nRuns that sent a star whole to several stores: ")
         .append(history.copies().wholeStars());
+    new TreeMap<>(history.copies().shortcuts())
+        .forEach(
+            (shape, taken) -> text.append("\nShortcuts of " + shape + ": " + new TreeSet<>(taken)));
     text.append("\nWrite attempts: ").append(outcomes(history.attempts()));
     text.append("\nReplays of changes: ")
         .append(outcomes(history.replays().stream().map(ChangeReplay::exchange)));

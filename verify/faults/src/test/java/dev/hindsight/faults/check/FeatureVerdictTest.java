@@ -15,6 +15,8 @@ import dev.hindsight.faults.history.Split;
 import dev.hindsight.faults.history.TokenRequest;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.Write;
+import dev.hindsight.faults.model.Effects;
+import dev.hindsight.faults.model.Web;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +102,42 @@ class FeatureVerdictTest extends MadeUpHistory {
     setting = new Setting(HOMES.stores(), Set.of(), routes, 0, false, Set.of());
     assertBroken();
     setting = new Setting(HOMES.stores(), Set.of(), routes, 0, false, Set.of(feature));
+    assertBroken(Promise.EXERCISED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CHAIN", "TRIANGLES", "FED", "FIRST_PAGE"})
+  void aManyToManyJoinMustHoldTheEntriesOfItsVersion(View.Shape shape) {
+    Change web = new Change.LoadWeb();
+    Change first = new Change.Load(new Range(1, 2000));
+    Change second = new Change.Load(new Range(2001, 2000));
+    write(1, web, ok(1, 1));
+    write(2, first, ok(3, 2));
+    write(3, second, ok(5, 3));
+    receipts.addAll(List.of("1", "2", "3"));
+    View view = new View(shape, 1);
+    read(view, ok(7, 3), web, first, second);
+    assertBroken();
+    read(view, ok(7, 3), web, first);
+    assertBroken(Promise.EXACT);
+  }
+
+  @Test
+  void joinsMustTakeTheirShortcuts() {
+    setting =
+        new Setting(HOMES.stores(), Set.of(), Set.of(Route.COPY), 0, false, Set.of(Feature.JOINS));
+    Change load = new Change.Load(new Range(1, 2000));
+    write(1, load, ok(1, 1));
+    receipts.add("1");
+    for (View.Shape shape : Web.SHAPES) {
+      View view = new View(shape, 1);
+      Digest answer = Effects.of(load, List.of(), HOMES).getOrDefault(view, Digest.NONE);
+      reads.addAll(
+          Collections.nCopies(20, new Read(view, Read.Mode.DEFAULT, ok(3, 1), "", "copy", answer)));
+    }
+    Web.SHORTCUTS.forEach((shape, names) -> shortcuts.put(shape, Set.copyOf(names)));
+    assertBroken();
+    shortcuts.put(View.Shape.CHAIN, Set.of("merged rows"));
     assertBroken(Promise.EXERCISED);
   }
 

@@ -24,6 +24,7 @@ import dev.hindsight.faults.model.Effects;
 import dev.hindsight.faults.model.Entries;
 import dev.hindsight.faults.model.Homes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -48,6 +49,7 @@ abstract class MadeUpHistory {
   final List<Episode> episodes = new ArrayList<>();
   final List<String> receipts = new ArrayList<>();
 
+  final Map<View.Shape, Set<String>> shortcuts = new HashMap<>();
   final List<Copies.Size> sizes = new ArrayList<>();
   final List<Copies.Pause> pauses = new ArrayList<>();
   final List<Integer> unread = new ArrayList<>();
@@ -89,7 +91,7 @@ abstract class MadeUpHistory {
   void read(View view, Exchange exchange, Change... held) {
     Digest answer =
         Stream.of(held)
-            .map(change -> Effects.of(change, List.of(), HOMES).get(view))
+            .map(change -> Effects.of(change, List.of(), HOMES).getOrDefault(view, Digest.NONE))
             .reduce(Digest.NONE, Digest::plus);
     reads.add(new Read(view, Read.Mode.DEFAULT, exchange, "", "stores", answer));
   }
@@ -123,7 +125,7 @@ abstract class MadeUpHistory {
             tokenRequests,
             ruleRequests,
             cancellations,
-            new Copies(0, 0, sizes, pauses, unread),
+            new Copies(0, 0, shortcuts, sizes, pauses, unread),
             splits,
             true,
             episodes,
