@@ -61,3 +61,14 @@ A cache miss in a batch costs 10 to 12 ns. The limit below charges 12 ns for eve
 In chains, the gateway's samples were 37% in reading tables, 20% in sorting, 18% in hashing and aggregating, and 14% in moving batches. All of that is work on rows that merging would remove. The other kinds spent 47% in tables, 18% on batches, 12% on paths, and 8% in hashing and aggregating. One shape, `path-reports-under-a-reaction-group`, has nine tenths of the paths' time.
 
 The slow queries are slow because they have more work. If chains and paths cost what the other kinds do, about 15 times the limit, the mean would still be 36 ms. Going below that needs cheaper entries too.
+
+## After counted rows, intersections, paths and cutoffs
+
+[The figures](../docs/figures.md#heavy-queries-against-050) have three alternating runs on a new seed, on a machine that ran nothing else.
+
+| | Limit, ms | 0.5.0 | Now | Times the limit | What stands in the way |
+|---|---|---|---|---|---|
+| On a copy | 2.6 | 212 | 15.4 | 6 | A probe takes 16 ns, but rows still pass through batches and hash tables between probes. Paths take 94 ns an entry, and other kinds were measured at 65 to 177. |
+| From the stores | 2.6, and the packets | 1,053 | 149 | 57 | Text travels once for each subject that is only counted, and edges that are split by triple all reach the gateway. Cycles are not intersected there. |
+
+The slowest answers take 2.5 to 5 s, and six clients keep only three of their eight cores busy. Neither was traced. Long fibers rest while a machine has no idle core, and clients share loops, so waiting is the first thing to measure.
