@@ -8,6 +8,9 @@ import java.util.function.BiFunction;
 
 /** Predicts the rows and the {@link Work} of one more item in a plan. */
 final class CostModel {
+  /** The share of rows whose computed key is taken to fail. Each of them joins every row. */
+  private static final double KEYLESS_SHARE = 0.05;
+
   private static final double EXPRESSION_MICROS = 0.05;
   private static final double WALK_LEVELS = 4;
   private static final double UNKNOWN_ROWS = 100;
@@ -263,10 +266,14 @@ final class CostModel {
         double fanOut = 0;
         double micros = 0;
         for (PartialPlan branch : inner) {
-          // A branch that is hashed runs once for each tuple that it sees, and a row has one match.
+          // A branch that is hashed runs once for each tuple that it sees, and a row has one match
+          // besides those that have no key.
           boolean hashed = branch.block().computesKey(estimate.possible());
           double runs = hashed ? estimate.distinct(branch.block().seen(estimate.possible())) : rows;
-          fanOut += hashed ? Math.min(1, fanOut(branch)) : fanOut(branch);
+          fanOut +=
+              hashed
+                  ? Math.min(fanOut(branch), 1 + KEYLESS_SHARE * fanOut(branch))
+                  : fanOut(branch);
           micros += cost(branch, rows) * runs / rows;
         }
         yield new Effect(fanOut, micros, false, inner);
