@@ -17,6 +17,7 @@ import dev.hindsight.gateway.access.AccessChangeFeed;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
@@ -92,7 +93,7 @@ public final class Gateway implements AutoCloseable {
           Thread.ofPlatform().name("gateway-worker-", 0).daemon().factory());
   private final ExecutorService parsers =
       Executors.newFixedThreadPool(
-          Admission.PARSERS,
+          Thresholds.PARSERS,
           Thread.ofPlatform()
               .name("gateway-parser-", 0)
               .stackSize(PARSER_STACK_BYTES)

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.PROBING_WRITES;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.ErrorCode;
@@ -22,8 +23,6 @@ import java.util.stream.Stream;
  * since it passes over stuck writes for the sake of other stores'. For any thread.
  */
 final class CommitLags {
-  /** So many are always let in, which shows when the store has caught up. */
-  private static final int PROBES = 4;
 
   private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -146,7 +145,7 @@ final class CommitLags {
   /** The longest lag of those stores that have their probes. */
   synchronized long nanos(long stores, long now) {
     return within(stores)
-        .filter(lag -> lag.inFlight >= PROBES)
+        .filter(lag -> lag.inFlight >= PROBING_WRITES)
         .mapToLong(lag -> now - lag.reachedNanos)
         .max()
         .orElse(0);

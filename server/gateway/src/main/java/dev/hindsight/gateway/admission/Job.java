@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.TELLING_WAIT_NANOS;
+
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Time;
@@ -26,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * work is too long.
  */
 public abstract class Job implements Congestion, AutoCloseable {
-  /** Shorter waits may be one pause of the process, and are no overload. */
-  private static final long TELLING_WAIT_NANOS = 250_000_000;
 
   protected final Admission admission;
   private final Waits waits = new Waits(this::queuedNanos);
@@ -60,8 +60,13 @@ public abstract class Job implements Congestion, AutoCloseable {
     runs = new QueryRuns(this, resources, clientQueues.client(), waits);
   }
 
-  /** Whether it is young enough for a quick refusal. */
-  protected abstract boolean isRefusable();
+  /** For how long its client may have waited. */
+  protected abstract long ageNanos();
+
+  /** Whether it can still get a quick refusal. */
+  final boolean isRefusable() {
+    return AdmissionPolicy.isYoung(ageNanos()) && !isAnswering();
+  }
 
   /** The time until its deadline. */
   protected abstract long leftNanos();
@@ -117,13 +122,14 @@ public abstract class Job implements Congestion, AutoCloseable {
   private void judge(Kind of, long leftNanos) {
     long now = Time.nanos();
     try {
-      if (!isRefusable()) {
-        resources.judgeOld(shareOf(of), leftNanos, now);
-        return;
+      resources.cpu.overload.connectionWasIdle(idleNanos());
+      Refusal objection =
+          resources.objection(
+              shareOf(of), admission.snapshots().nanos(), ageNanos(), leftNanos, now);
+      if (objection != null) {
+        throw objection;
       }
-      resources.cpu.connectionWasIdle(idleNanos());
-      resources.judge(shareOf(of), admission.snapshots().nanos(), leftNanos, now);
-      if (of == Kind.WRITE) {
+      if (of == Kind.WRITE && isRefusable()) {
         resources.judgeSlow(clientQueues.writes(), leftNanos, now);
         resources.commits.screen(clientQueues.client(), leftNanos);
       }
@@ -182,10 +188,7 @@ public abstract class Job implements Congestion, AutoCloseable {
       if (isRefusable()) {
         long now = Time.nanos();
         resources.lag.judge(
-            new LoadShedder.QueueEstimate(0, 0, 0, lags.nanos(stores, now)),
-            false,
-            leftNanos(),
-            now);
+            new QueueEstimate(0, 0, 0, lags.nanos(stores, now)), false, leftNanos(), now);
       }
       return take(resources.commits);
     } catch (Refusal refusal) {
@@ -268,7 +271,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   final void judgeAsSlow() {
     boolean first = !judgedAsSlow;
     judgedAsSlow = true;
-    if (first && kind != null && isRefusable() && !isAnswering()) {
+    if (first && kind != null && isRefusable()) {
       try {
         boolean alone = resources.hasOneInHand();
         // Once it has asked a store, what is late for other nodes may be its own work.

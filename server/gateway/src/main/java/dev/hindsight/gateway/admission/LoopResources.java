@@ -1,8 +1,14 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.COMMITS;
+import static dev.hindsight.gateway.admission.Thresholds.HEAVY_QUERIES;
+import static dev.hindsight.gateway.admission.Thresholds.LAG_SHARE;
+import static dev.hindsight.gateway.admission.Thresholds.STORE_QUERIES;
+import static dev.hindsight.gateway.admission.Thresholds.WAIT_SHARE;
+
 import dev.hindsight.core.Clock;
+import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Time;
-import dev.hindsight.gateway.admission.Permits.Capacity;
 import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.LoopBacklog;
 import dev.hindsight.wire.LoopClock;
@@ -14,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one event loop admits by itself, so that a light request touches nothing that loops share.
@@ -23,23 +30,11 @@ final class LoopResources {
   private static final int MOST_CLIENTS = 4096;
   private static final long SECOND = TimeUnit.SECONDS.toNanos(1);
 
-  /**
-   * Each heavy query may hold much memory, and more at once would end none sooner. The spare ones
-   * keep a client from waiting for another's.
-   */
-  static final Capacity HEAVY = Capacity.fixed(3, 5, 32, Permits.NO_LEASE, 0.75);
-
-  static final Capacity STORE = new Capacity(8, 96, 96, 0, 1024, 5 * SECOND, Admission.WAIT_SHARE);
-
-  /** The writer bounds their bytes. One that takes a second may be waiting for a single store. */
-  static final Capacity COMMITS = new Capacity(8, 96, 4096, 0, 4096, SECOND, Admission.WAIT_SHARE);
-
   final EventExecutor loop;
   final LoadShedder cpu =
-      new LoadShedder("requests", "the ledger is too far behind", Admission.WAIT_SHARE, true);
-  private final LoadShedder slow = new LoadShedder("slow requests", Admission.WAIT_SHARE, true);
-  final LoadShedder lag =
-      new LoadShedder("writes to the same store", 2 * Admission.WAIT_SHARE, false);
+      new LoadShedder("requests", "the ledger is too far behind", WAIT_SHARE, true);
+  private final LoadShedder slow = new LoadShedder("slow requests", WAIT_SHARE, true);
+  final LoadShedder lag = new LoadShedder("writes to the same store", LAG_SHARE, false);
   final RefusalSpacing spacing = new RefusalSpacing(Time.nanos());
   final Permits heavy;
   final Permits commits;
@@ -62,7 +57,7 @@ final class LoopResources {
     this.loop = loop;
     this.clients = clients;
     clock = LoopClock.of(loop);
-    heavy = new Permits("heavy queries", HEAVY, clock);
+    heavy = new Permits("heavy queries", HEAVY_QUERIES, clock);
     commits = new Permits("writes", COMMITS, clock);
   }
 
@@ -80,22 +75,19 @@ final class LoopResources {
 
   Permits store(String name) {
     return stores.computeIfAbsent(
-        name, _ -> new Permits("queries for store " + name, STORE, clock));
+        name, _ -> new Permits("queries for store " + name, STORE_QUERIES, clock));
   }
 
-  /** Refuses a request that would wait too long for the loop's light work and its snapshot. */
-  void judge(ClientShare share, long snapshotNanos, long leftNanos, long now) {
+  /** Gives the refusal of a request that would wait too long for light work and its snapshot. */
+  @Nullable Refusal objection(
+      ClientShare share, long snapshotNanos, long ageNanos, long leftNanos, long now) {
     RunQueue queue = RunQueue.of(loop);
-    cpu.judge(
+    return cpu.objection(
         outlook(queue.light(), share, snapshotNanos, now),
-        queue.isBehindWithAll(share, now),
+        AdmissionPolicy.isYoung(ageNanos) && queue.isBehindWithAll(share, now),
+        ageNanos,
         leftNanos,
         now);
-  }
-
-  /** The same for one that was read too late for a quick refusal. */
-  void judgeOld(ClientShare share, long leftNanos, long now) {
-    cpu.judgeOld(outlook(RunQueue.of(loop).light(), share, 0, now), leftNanos);
   }
 
   /** Refuses a query that is not light, if slow work is late on a starved machine. */
@@ -110,8 +102,7 @@ final class LoopResources {
     LoopBacklog backlog = RunQueue.of(loop).slow();
     // However few they are, since light work may starve them.
     boolean starved =
-        (double) backlog.waitByEldest(share, now)
-            > Admission.WAIT_SHARE * (double) Math.max(0, leftNanos);
+        (double) backlog.waitByEldest(share, now) > WAIT_SHARE * (double) Math.max(0, leftNanos);
     slow.judge(
         outlook(backlog, share, 0, now),
         starved || RunQueue.of(loop).isBehindWithSlow(share, now),
@@ -119,9 +110,9 @@ final class LoopResources {
         now);
   }
 
-  private static LoadShedder.QueueEstimate outlook(
+  private static QueueEstimate outlook(
       LoopBacklog of, ClientShare share, long delayNanos, long now) {
-    return new LoadShedder.QueueEstimate(
+    return new QueueEstimate(
         of.count(), of.nanos(now), of.aheadOf(share), of.waitNanos(share, now), delayNanos);
   }
 

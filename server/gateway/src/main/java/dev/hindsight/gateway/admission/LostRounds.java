@@ -17,7 +17,8 @@ public final class LostRounds {
    */
   public void add(long roundNanos, long leftNanos) {
     quickestNanos = Math.min(quickestNanos, roundNanos);
-    if (++lost > 1 && quickestNanos > leftNanos) {
+    if (++lost > 1
+        && AdmissionPolicy.refuses(new Forecast.Repeating(quickestNanos), roundNanos, leftNanos)) {
       throw new Refusal("too many updates of the same data are under way for this one's timeout");
     }
   }

@@ -1,5 +1,10 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.BRISK_PERMIT_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.REVIEW_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.SLOW_PERMIT_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.WORK_MARGIN;
+
 import dev.hindsight.core.Clock;
 import dev.hindsight.core.Refusal;
 import java.util.ArrayDeque;
@@ -9,7 +14,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,9 +47,6 @@ public final class Permits {
 
   public static final long NO_LEASE = Long.MAX_VALUE;
 
-  private static final long BRISK_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-  private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   /** The usual time for which a permit is held follows about so many. */
   private static final int REMEMBERED = 8;
 
@@ -53,9 +54,6 @@ public final class Permits {
 
   /** The speed of work that is known in time is averaged over about so long. */
   private static final double SPEED_REMEMBERED_NANOS = 1e9;
-
-  /** Work that has not begun may take so much longer than it is expected to. */
-  private static final double MARGIN = 1.2;
 
   private enum State {
     WAITING,
@@ -109,7 +107,7 @@ public final class Permits {
       this.line = line;
       this.work = work;
       allowedNanos = leftNanos;
-      slowNanos = Math.max(SLOW_NANOS, (long) (capacity.waitShare * (double) leftNanos));
+      slowNanos = Math.max(SLOW_PERMIT_NANOS, (long) (capacity.waitShare * (double) leftNanos));
       sinceNanos = now;
     }
 
@@ -253,7 +251,7 @@ public final class Permits {
   private void screen(Object client, long leftNanos, long now) {
     Line line = lines.get(client);
     if (isFreeFor(line)) {
-      shedder.judge(LoadShedder.QueueEstimate.ofDelay(0), false, Long.MAX_VALUE, now);
+      shedder.judge(QueueEstimate.ofDelay(0), false, Long.MAX_VALUE, now);
     } else {
       // Holders that have all outlasted the last few say more than those.
       long youngestNanos = held.isEmpty() ? 0 : now - held.getLast().sinceNanos;
@@ -278,7 +276,7 @@ public final class Permits {
     long ownWork = itsWork + (line == null ? 0 : line.work);
     long inHand = capacity.isBrief() ? held.size() : 0;
     shedder.judge(
-        new LoadShedder.QueueEstimate(
+        new QueueEstimate(
             waiting + held.size(),
             (long) ((double) (work - inHand) * nanosPerWork),
             (int) Math.min(waiting, (ownWaiting + 1L) * turns.size()),
@@ -376,10 +374,11 @@ public final class Permits {
     }
     if (nanos > permit.slowNanos) {
       permits = Math.max(capacity.least, permits - 1);
-    } else if (nanos > BRISK_NANOS && permits > capacity.usual) {
+    } else if (nanos > BRISK_PERMIT_NANOS && permits > capacity.usual) {
       // Gently, since all in hand turn slow together.
       permits -= 0.5;
-    } else if (permits < capacity.usual || (nanos <= BRISK_NANOS && 2 * held.size() > permits)) {
+    } else if (permits < capacity.usual
+        || (nanos <= BRISK_PERMIT_NANOS && 2 * held.size() > permits)) {
       permits = Math.min(capacity.most, permits + 1);
     }
   }
@@ -413,7 +412,7 @@ public final class Permits {
     if (!reviewDue && waiting > 0) {
       reviewDue = true;
       clock.after(
-          LoadShedder.REVIEW_NANOS,
+          REVIEW_NANOS,
           () -> {
             endLeases();
             grantWaiting();
@@ -440,8 +439,10 @@ public final class Permits {
         workBehind -= permit.work;
         double first = fairWork(work - workBehind, line.work - workBehind, lines.size());
         long waitedNanos = now - permit.sinceNanos;
-        if (LoadShedder.isHopeless(
-            MARGIN * first * nanosPerWork, waitedNanos, permit.allowedNanos - waitedNanos)) {
+        if (AdmissionPolicy.refuses(
+            new Forecast.Working(WORK_MARGIN * first * nanosPerWork),
+            waitedNanos,
+            permit.allowedNanos - waitedNanos)) {
           end(permit, false);
           hopeless.add(permit);
         }

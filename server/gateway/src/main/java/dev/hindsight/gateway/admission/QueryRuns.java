@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.NEARLY_SLOW_NANOS;
+
 import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Permits.Permit;
@@ -17,9 +19,6 @@ public final class QueryRuns {
       return Fiber.chargedNanos() - beforeNanos;
     }
   }
-
-  /** Soon after this a query leaves the light levels, and may not run again while refusable. */
-  private static final long NEARLY_SLOW_NANOS = 7_000_000;
 
   private final Job job;
   private final LoopResources resources;
@@ -142,8 +141,8 @@ public final class QueryRuns {
     if (!job.isAnswering()
         && !awaitsItsTurn
         && job.isHeldUp()
-        && LoadShedder.isHopeless(
-            meter.leastTimeNanos(permit, usedNanos, speed),
+        && AdmissionPolicy.refuses(
+            new Forecast.Working(meter.leastTimeNanos(permit, usedNanos, speed)),
             job.allowedNanos() - leftNanos,
             leftNanos)) {
       throw job.heldUp();
@@ -188,7 +187,7 @@ public final class QueryRuns {
               speed,
               own.meter.mayBeSlowedTooMuch(speed, own.usedNanos(), leftNanos),
               leftNanos,
-              job.isRefusable() && !job.isAnswering());
+              job.isRefusable());
     } catch (Refusal refusal) {
       throw job.admission.snapshots().explain(refusal);
     }

@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.REFUSABLE_NANOS;
+
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -40,7 +42,7 @@ final class RefusalSpacing {
   long holdNanos(long now) {
     long earliest = now - CREDIT_NANOS;
     long due = freeNanos - earliest > 0 ? freeNanos : earliest;
-    if (due - now < Admission.REFUSABLE_NANOS) {
+    if (due - now < REFUSABLE_NANOS) {
       // The better of two windows, since a pause spoils one.
       double servedPerNano = Math.max(lastPerNano, earlierPerNano);
       freeNanos = due + (long) (1 / Math.max(LEAST_PER_NANO, PER_SERVED * servedPerNano));

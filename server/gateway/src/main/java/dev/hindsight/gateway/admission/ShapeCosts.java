@@ -1,10 +1,14 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.GUESSED_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.HEAVY_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.LEAST_REST;
+import static dev.hindsight.gateway.admission.Thresholds.MANY_SURPRISES;
+import static dev.hindsight.gateway.admission.Thresholds.QUICK_NANOS;
+
 import dev.hindsight.wire.Pace;
-import dev.hindsight.wire.RunQueue;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Foresees which queries are heavy, and how heavy, so that they can be refused as they come. A
@@ -16,25 +20,9 @@ import java.util.concurrent.TimeUnit;
  */
 final class ShapeCosts {
   private static final int MOST_KEPT = 20_000;
-  private static final long HEAVY_NANOS = RunQueue.LONG_NANOS;
-
-  /** A shape whose mean is below this is known to be quick. */
-  private static final long QUICK_NANOS = HEAVY_NANOS / 10;
 
   /** No run counts for more in the mean, so that one alone never makes its shape suspect. */
   private static final long MOST_NANOS = 3 * HEAVY_NANOS;
-
-  /** What a heavy query is taken to need if nothing says more. */
-  private static final long GUESSED_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  /**
-   * A run of unknown length is taken to need this much of its time again, for each earlier run of
-   * its client. So a crowd thins out while its first can still end.
-   */
-  private static final double LEAST_REST = 0.35;
-
-  /** With so many in hand, a client's shapes are suspect unless they are known to be quick. */
-  private static final int MANY_SURPRISES = 4;
 
   /**
    * {@code heavyNanos} follows its heavy runs, and {@code shortestNanos} is the shortest of them.

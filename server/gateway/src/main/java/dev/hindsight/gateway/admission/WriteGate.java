@@ -1,5 +1,12 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.COLD_RIVALRY_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.COMMITS_FOR_A_CROWD;
+import static dev.hindsight.gateway.admission.Thresholds.COMMITS_PER_RIVAL;
+import static dev.hindsight.gateway.admission.Thresholds.COMMITS_PER_ROUND;
+import static dev.hindsight.gateway.admission.Thresholds.COMMITS_UNDER_STRAIN;
+import static dev.hindsight.gateway.admission.Thresholds.WAIT_SHARE;
+
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.Refusal;
@@ -25,20 +32,8 @@ import org.jspecify.annotations.Nullable;
  * round, and no gateway lets in another.
  */
 public final class WriteGate {
-  /** The commits' worth of time that a write needs on a gateway that has been refusing. */
-  private static final int COMMITS_UNDER_STRAIN = 10;
 
-  /** A rival here stands for some on other gateways, and each takes a read and a commit. */
-  private static final int COMMITS_PER_RIVAL = 6;
-
-  /** With time for this many, an update outlasts rivals that keep coming. */
-  private static final int COMMITS_FOR_A_CROWD = 40;
-
-  private static final int COMMITS_PER_ROUND = 3;
   private static final long TROUBLE_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Time for a few commits of a cold cluster under load, which take three or four seconds. */
-  private static final long COLD_RIVALRY_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private static final long BRISK_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
@@ -119,23 +114,20 @@ public final class WriteGate {
       Set<Region> regions, long stores, boolean strained, long timeoutNanos, long now) {
     long commitNanos = delay.nanos(now);
     long ownNanos = strained ? COMMITS_UNDER_STRAIN * commitNanos : 0;
-    commits.judge(LoadShedder.QueueEstimate.ofDelay(ownNanos), false, timeoutNanos, now);
+    commits.judge(QueueEstimate.ofDelay(ownNanos), false, timeoutNanos, now);
     if (!regions.isEmpty()) {
       Reads reads = new Reads(regions, stores);
       long nanos =
           ownNanos + rivalsNanos(reads, strained, commitNanos, timeoutNanos - ownNanos, now);
       nanos = isQueueLong(reads, timeoutNanos, now) ? Long.MAX_VALUE : nanos;
-      updates.judge(LoadShedder.QueueEstimate.ofDelay(nanos), false, timeoutNanos, now);
+      updates.judge(QueueEstimate.ofDelay(nanos), false, timeoutNanos, now);
     }
   }
 
   private boolean isQueueLong(Reads reads, long timeoutNanos, long now) {
     return !queued.isEmpty()
         && queued.entrySet().stream()
-            .filter(
-                rival ->
-                    (double) (now - rival.getValue())
-                        > Admission.WAIT_SHARE * (double) timeoutNanos)
+            .filter(rival -> (double) (now - rival.getValue()) > WAIT_SHARE * (double) timeoutNanos)
             .anyMatch(rival -> reads.rivals(admitted.get(rival.getKey())));
   }
 

@@ -3,8 +3,8 @@
  *
  * <p>Each resource has a fair queue, in which clients take turns: an event loop's is its {@code
  * RunQueue}, and any other's is its {@code Permits}. A request, as a {@code Job}, holds a permit
- * only while it uses the resource. As it comes to a queue, the {@code LoadShedder} refuses it or
- * lets it in for good, by the wait that it can expect.
+ * only while it uses the resource. Each wait is put as a {@code Forecast}, which the {@code
+ * AdmissionPolicy} judges by the limits in {@code Thresholds}.
  *
  * <p>What a light request touches belongs to its own loop ({@code LoopResources}): the loop itself,
  * each store, commits, and room for heavy queries. Parsers, loads, rival updates and the turn at

@@ -12,6 +12,7 @@ import dev.hindsight.gateway.access.Limits;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.http.Parameters;
@@ -293,7 +294,7 @@ public final class Call implements AutoCloseable {
     return backend.callers().lastKnownRights(caller).read();
   }
 
-  /** See {@link Admission#REFUSABLE_NANOS}. */
+  /** See {@link Thresholds#REFUSABLE_NANOS}. */
   public boolean mayRefuse() {
     return exchange.mayRefuse();
   }

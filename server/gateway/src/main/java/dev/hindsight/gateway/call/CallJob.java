@@ -6,9 +6,12 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.AdmissionPolicy;
+import dev.hindsight.gateway.admission.Forecast;
 import dev.hindsight.gateway.admission.Job;
 import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.admission.Permits.Permit;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.CompletableFuture;
@@ -20,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 public final class CallJob extends Job {
   /** A request that has waited so long for memory shows an overload. */
   private static final long MEMORY_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(3);
-
-  /** One that only waits is so given up after seven eighths of its time. */
-  private static final int LOST_PER_LEFT = 7;
 
   private final Exchange exchange;
   private final Object client;
@@ -64,7 +64,10 @@ public final class CallJob extends Job {
 
   /** Gives up a request that has little time left, beside what it has lost to others. */
   private @Nullable HindsightException review() {
-    if (timeoutNanos - exchange.ageNanos() > waitedNanos() / LOST_PER_LEFT || !isHeldUp()) {
+    long ageNanos = exchange.ageNanos();
+    if (!AdmissionPolicy.refuses(
+            new Forecast.HeldUp(waitedNanos()), ageNanos, timeoutNanos - ageNanos)
+        || !isHeldUp()) {
       return null;
     }
     return lacksSnapshot
@@ -88,8 +91,8 @@ public final class CallJob extends Job {
   }
 
   @Override
-  protected boolean isRefusable() {
-    return mayRefuse();
+  protected long ageNanos() {
+    return exchange.ageNanos();
   }
 
   long timeoutNanos() {
@@ -124,7 +127,7 @@ public final class CallJob extends Job {
   @Override
   protected void refusedAtOnce(Supplier<Long> holdNanos) {
     if (exchange.nanosSinceRefusal() < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
-      long nanos = Math.min(holdNanos.get(), Admission.REFUSABLE_NANOS - exchange.ageNanos());
+      long nanos = Math.min(holdNanos.get(), Thresholds.REFUSABLE_NANOS - exchange.ageNanos());
       if (nanos > 0) {
         // A refusal must not wait behind the work that caused it.
         var _ =

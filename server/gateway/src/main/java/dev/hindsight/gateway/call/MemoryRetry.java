@@ -7,8 +7,8 @@ import dev.hindsight.core.OutOfRoom;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.core.ScaledTime;
-import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.wire.Fiber;
@@ -108,7 +108,7 @@ final class MemoryRetry {
   private boolean willSoonHaveMemory() {
     RequestMemory own = exchange.memory();
     return ranShort
-        || (TimeUnit.NANOSECONDS.toMillis(job.timeoutNanos()) >= Admission.PATIENT_MILLIS
+        || (TimeUnit.NANOSECONDS.toMillis(job.timeoutNanos()) >= Thresholds.PATIENT_MILLIS
             && memory.held() + memory.waiting() < FEW
             && own.willHaveRoom(own.limitBytes() / 2));
   }

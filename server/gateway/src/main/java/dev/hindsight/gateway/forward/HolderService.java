@@ -211,8 +211,8 @@ public final class HolderService implements Network.Handler {
     }
 
     @Override
-    protected boolean isRefusable() {
-      return Time.nanos() - arrivalNanos <= Admission.REFUSABLE_NANOS;
+    protected long ageNanos() {
+      return Time.nanos() - arrivalNanos;
     }
 
     @Override

@@ -7,7 +7,8 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.core.Time;
-import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.AdmissionPolicy;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.wire.Fiber;
 import io.netty.channel.EventLoop;
@@ -230,9 +231,9 @@ public final class Exchange {
     return Time.nanos() - arrivalNanos + unseenNanos;
   }
 
-  /** See {@link Admission#REFUSABLE_NANOS}. */
+  /** See {@link Thresholds#REFUSABLE_NANOS}. */
   public boolean mayRefuse() {
-    return ageNanos() <= Admission.REFUSABLE_NANOS && !response.isCommitted();
+    return AdmissionPolicy.isYoung(ageNanos()) && !response.isCommitted();
   }
 
   /** For how long its connection had been without a request. Very long if it is the first. */

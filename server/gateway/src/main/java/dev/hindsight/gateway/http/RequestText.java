@@ -4,7 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Time;
-import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.rdf.Compression;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -149,7 +149,7 @@ final class RequestText {
     stopWatching();
     own.approach(likelyBytes);
     if (!own.tryBegin()) {
-      if (exchange.mayRefuse() && timeoutMillis() < Admission.PATIENT_MILLIS) {
+      if (exchange.mayRefuse() && timeoutMillis() < Thresholds.PATIENT_MILLIS) {
         throw MemoryAccount.spent();
       }
       await(own::tryBegin);

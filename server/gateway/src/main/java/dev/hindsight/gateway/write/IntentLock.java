@@ -17,7 +17,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Time;
-import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Lease;
@@ -206,7 +206,7 @@ final class IntentLock implements AutoCloseable {
    * with little time would spend it all on waiting for the claims of others, whatever those read.
    */
   private boolean isBetterOffTrying(long visible) {
-    long patienceNanos = (long) (Admission.WAIT_SHARE * (double) call.timeoutNanos());
+    long patienceNanos = (long) (Thresholds.WAIT_SHARE * (double) call.timeoutNanos());
     return call.timeoutNanos() < Lease.LONGEST_NANOS
         && (call.backend().admission().isStrained()
             || mustYield(

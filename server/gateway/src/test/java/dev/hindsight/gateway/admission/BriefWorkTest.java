@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +29,7 @@ class BriefWorkTest extends Simulation {
   private final Random random = new Random(1);
   private final List<Served> served = new ArrayList<>();
   private final List<String> refused = new ArrayList<>();
-  private Permits permits = new Permits("queries", LoopResources.STORE, this);
+  private Permits permits = new Permits("queries", Thresholds.STORE_QUERIES, this);
   private long timeoutNanos = 300 * SECOND;
   private long costNanos = SECOND / CAPACITY;
   private long delayNanos;
@@ -40,7 +41,7 @@ class BriefWorkTest extends Simulation {
   private void warmUp() {
     IntStream.range(0, 200).forEach(at -> after(at * MILLI * 10, () -> arrive("a")));
     run();
-    now += LoadShedder.WARMING_NANOS;
+    now += Thresholds.WARMING_NANOS;
     startNanos = now;
     served.clear();
   }
@@ -118,15 +119,14 @@ class BriefWorkTest extends Simulation {
   @ParameterizedTest
   @CsvSource({"0.9, 90, 1400", "0.9, 300, 10000", "0.7, 700, 5000"})
   void longPausesOfALoopRefuseNobody(double load, int millis, int everyMillis) {
-    LoadShedder shedder = new LoadShedder("requests", Admission.WAIT_SHARE, true);
+    LoadShedder shedder = new LoadShedder("requests", Thresholds.WAIT_SHARE, true);
     for (long sent = 0;
-        sent < 3 * LoadShedder.WARMING_NANOS;
+        sent < 3 * Thresholds.WARMING_NANOS;
         sent += (long) (random.nextExponential() * (double) costNanos / load)) {
       long read = sent + Math.max(0, millis * MILLI - sent % (everyMillis * MILLI));
       long nanos = Math.max(0, serverFreeNanos - read);
       int count = (int) (nanos / costNanos);
-      LoadShedder.QueueEstimate estimate =
-          new LoadShedder.QueueEstimate(count, nanos, count, nanos);
+      QueueEstimate estimate = new QueueEstimate(count, nanos, count, nanos);
       assertDoesNotThrow(() -> shedder.judge(estimate, false, 10 * SECOND, read));
       serverFreeNanos = read + nanos + costNanos;
     }
@@ -169,19 +169,15 @@ class BriefWorkTest extends Simulation {
   /** The rest of the overload waits in the client, which only refusals can relieve. */
   @Test
   void aSmallPoolOfConnectionsThatIsAlwaysFullIsShed() {
-    LoadShedder shedder = new LoadShedder("requests", Admission.WAIT_SHARE, true);
-    long fullAt = 2 * LoadShedder.WARMING_NANOS;
+    LoadShedder shedder = new LoadShedder("requests", Thresholds.WAIT_SHARE, true);
+    long fullAt = 2 * Thresholds.WARMING_NANOS;
     assertThrows(
         Refusal.class,
         () -> {
           for (; now < fullAt + 3 * SECOND; now += costNanos) {
             int count = now < fullAt ? 5 : 80;
             long nanos = count * costNanos;
-            shedder.judge(
-                new LoadShedder.QueueEstimate(count, nanos, count, nanos),
-                false,
-                timeoutNanos,
-                now);
+            shedder.judge(new QueueEstimate(count, nanos, count, nanos), false, timeoutNanos, now);
           }
         });
     assertTrue(now > fullAt + SECOND);
@@ -259,7 +255,7 @@ class BriefWorkTest extends Simulation {
   void aFewPatientClientsAreServedHoweverSlowly() {
     warmUp();
     costNanos = 50 * MILLI;
-    IntStream.range(0, LoadShedder.FEW).forEach(_ -> askAgainUntil(now + 20 * SECOND));
+    IntStream.range(0, Thresholds.FEW_REQUESTS).forEach(_ -> askAgainUntil(now + 20 * SECOND));
     run();
     assertEquals(List.of(), refused);
   }
@@ -303,7 +299,7 @@ class BriefWorkTest extends Simulation {
 
   /** Offers 20,000 a second, each of which waits for others for 25 ms and then for the server. */
   private void offerWrites(int perSecond) {
-    permits = new Permits("writes", LoopResources.COMMITS, this);
+    permits = new Permits("writes", Thresholds.COMMITS, this);
     costNanos = SECOND / perSecond;
     delayNanos = 25 * MILLI;
     warmUp();
@@ -329,7 +325,7 @@ class BriefWorkTest extends Simulation {
 
   @Test
   void stuckRequestsMakeWayForOthers() {
-    permits = new Permits("writes", LoopResources.COMMITS, this);
+    permits = new Permits("writes", Thresholds.COMMITS, this);
     IntStream.range(0, 96).forEach(_ -> permits.overdraw("stuck", 1));
     arrive("a");
     run();
@@ -356,12 +352,12 @@ class BriefWorkTest extends Simulation {
 
   @Test
   void requestsThatAreReadLateDoNotQueueWithoutBound() {
-    LoadShedder shedder = new LoadShedder("requests", Admission.WAIT_SHARE, true);
-    shedder.judgeOld(new LoadShedder.QueueEstimate(400, MILLI, 400, MILLI), timeoutNanos);
-    shedder.judgeOld(new LoadShedder.QueueEstimate(50, 9 * SECOND, 50, 9 * SECOND), timeoutNanos);
-    LoadShedder.QueueEstimate slow =
-        new LoadShedder.QueueEstimate(400, 9 * SECOND, 400, 9 * SECOND);
-    assertThrows(Refusal.class, () -> shedder.judgeOld(slow, timeoutNanos));
+    LoadShedder shedder = new LoadShedder("requests", Thresholds.WAIT_SHARE, true);
+    Predicate<QueueEstimate> refuses =
+        queue -> shedder.objection(queue, false, SECOND, timeoutNanos, now) != null;
+    assertFalse(refuses.test(new QueueEstimate(400, MILLI, 400, MILLI)));
+    assertFalse(refuses.test(new QueueEstimate(50, 9 * SECOND, 50, 9 * SECOND)));
+    assertTrue(refuses.test(new QueueEstimate(400, 9 * SECOND, 400, 9 * SECOND)));
   }
 
   @Test

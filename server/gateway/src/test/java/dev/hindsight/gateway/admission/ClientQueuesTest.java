@@ -38,8 +38,8 @@ class ClientQueuesTest {
     }
 
     @Override
-    protected boolean isRefusable() {
-      return true;
+    protected long ageNanos() {
+      return 0;
     }
 
     @Override

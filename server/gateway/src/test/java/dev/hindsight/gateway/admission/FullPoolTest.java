@@ -22,11 +22,11 @@ class FullPoolTest {
   private static final long MILLI = 1_000_000;
   private static final long SECOND = 1000 * MILLI;
   private static final long COST = SECOND / 8000;
-  private static final long START = LoadShedder.WARMING_NANOS + SECOND;
+  private static final long START = Thresholds.WARMING_NANOS + SECOND;
   private static final long SETTLED = START + 5 * SECOND;
   private static final long END = SETTLED + 20 * SECOND;
 
-  private final LoadShedder shedder = new LoadShedder("requests", Admission.WAIT_SHARE, true);
+  private final LoadShedder shedder = new LoadShedder("requests", Thresholds.WAIT_SHARE, true);
   private final LongSummaryStatistics answers = new LongSummaryStatistics();
   private final LongSummaryStatistics refusals = new LongSummaryStatistics();
 
@@ -42,14 +42,11 @@ class FullPoolTest {
     for (long now = 0; now < END; now += COST / 10) {
       boolean paused = now % (500 * MILLI) < 20 * MILLI;
       for (int free = paused ? 0 : idleSince.size(); free > 0 && due <= now; free--) {
-        shedder.connectionWasIdle(now - idleSince.remove());
+        shedder.overload.connectionWasIdle(now - idleSince.remove());
         int count = queue.size();
         try {
           shedder.judge(
-              new LoadShedder.QueueEstimate(count, count * COST, count, count * COST),
-              false,
-              10 * SECOND,
-              now);
+              new QueueEstimate(count, count * COST, count, count * COST), false, 10 * SECOND, now);
           queue.add(due);
         } catch (Refusal _) {
           now += refusalCost;

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.admission;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Refusal;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
  */
 class HeavyBurstTest {
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long OLD_NANOS = Thresholds.REFUSABLE_NANOS + 1;
   private static final long HOUR = TimeUnit.HOURS.toNanos(1);
 
   private final EventLoopGroup loops = Loops.create("burst", 1);
@@ -53,22 +55,21 @@ class HeavyBurstTest {
   /** As on a new gateway under full load. None has ended, so they seem to cost nothing. */
   @Test
   void aFloodOfUnknownCostIsNotLetInWithoutBound() {
-    assertFalse(
-        isLetInBehindAFlood(unknown -> resources.judge(unknown, 0, HOUR, System.nanoTime())));
+    assertFalse(isLetInBehindAFlood(unknown -> judge(unknown, 0, HOUR, System.nanoTime())));
   }
 
   @Test
   void norAreThoseOfItThatAreReadLate() {
-    assertFalse(
-        isLetInBehindAFlood(unknown -> resources.judgeOld(unknown, HOUR, System.nanoTime())));
+    assertFalse(isLetInBehindAFlood(unknown -> judge(unknown, OLD_NANOS, HOUR, System.nanoTime())));
   }
 
   /** The requests that stood in the queue during a stall of 3 s seem to have grown fourfold. */
   @Test
   void oneThatWasReadLateIsLetInBehindTheFewOfAStall() {
-    LoadShedder.QueueEstimate stalled =
-        new LoadShedder.QueueEstimate(30, 30_000_000, 30, TimeUnit.SECONDS.toNanos(12));
-    assertTrue(passes(() -> resources.cpu.judgeOld(stalled, TimeUnit.SECONDS.toNanos(10))));
+    QueueEstimate stalled = new QueueEstimate(30, 30_000_000, 30, TimeUnit.SECONDS.toNanos(12));
+    assertNull(
+        resources.cpu.objection(
+            stalled, false, OLD_NANOS, TimeUnit.SECONDS.toNanos(10), System.nanoTime()));
   }
 
   /** A new loop has timed too few requests to trust the wait that it foresees. */
@@ -84,8 +85,7 @@ class HeavyBurstTest {
               })
           .join();
     }
-    assertFalse(
-        isLetInBehindAFlood(quick, _ -> resources.judgeOld(quick, HOUR, System.nanoTime())));
+    assertFalse(isLetInBehindAFlood(quick, _ -> judge(quick, OLD_NANOS, HOUR, System.nanoTime())));
   }
 
   private boolean isLetInBehindAFlood(Consumer<ClientShare> judge) {
@@ -148,7 +148,14 @@ class HeavyBurstTest {
   }
 
   private boolean isLetIn(ClientShare of, long timeoutNanos, long now) {
-    return passes(() -> resources.judge(of, 0, timeoutNanos, now));
+    return passes(() -> judge(of, 0, timeoutNanos, now));
+  }
+
+  private void judge(ClientShare of, long ageNanos, long timeoutNanos, long now) {
+    Refusal refusal = resources.objection(of, 0, ageNanos, timeoutNanos, now);
+    if (refusal != null) {
+      throw refusal;
+    }
   }
 
   private static boolean passes(Runnable judge) {

@@ -22,7 +22,7 @@ class LongWorkTest extends Simulation {
   private static final long PATIENT = 300 * SECOND;
   private static final long SLICE = 5 * MILLI;
 
-  private final Permits heavy = new Permits("heavy queries", LoopResources.HEAVY, this);
+  private final Permits heavy = new Permits("heavy queries", Thresholds.HEAVY_QUERIES, this);
   private final ShapeCosts costs = new ShapeCosts();
   private final Client client = new Client("a");
   private final List<Long> latencies = new ArrayList<>();
@@ -76,8 +76,10 @@ class LongWorkTest extends Simulation {
       meter.end(used, true, false);
       permit.release();
     } else if (isHeldUp(meter, used, age)
-        && LoadShedder.isHopeless(
-            meter.leastTimeNanos(permit, used, speed), age, timeoutNanos - age)) {
+        && AdmissionPolicy.refuses(
+            new Forecast.Working(meter.leastTimeNanos(permit, used, speed)),
+            age,
+            timeoutNanos - age)) {
       refuse(arrival);
       meter.end(used, false, false);
       permit.release();

@@ -117,12 +117,12 @@ class StarvedLoopTest {
 
     @Override
     public boolean mayRefuse() {
-      return Time.nanos() - arrivalNanos <= Admission.REFUSABLE_NANOS;
+      return isRefusable();
     }
 
     @Override
-    protected boolean isRefusable() {
-      return mayRefuse();
+    protected long ageNanos() {
+      return Time.nanos() - arrivalNanos;
     }
 
     @Override

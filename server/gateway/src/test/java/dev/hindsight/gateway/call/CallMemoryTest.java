@@ -11,8 +11,8 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.core.ScaledTime;
-import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Recipient;
 import dev.hindsight.gateway.http.UnreadAnswers;
@@ -70,7 +70,7 @@ class CallMemoryTest extends OnOneCall {
     steps =
         call -> {
           admit(call);
-          Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+          Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
           return call.carryThrough(
               () -> {
                 call.exchange().memory().hold().resize(limit / 4);
@@ -129,7 +129,7 @@ class CallMemoryTest extends OnOneCall {
       }
       steps =
           call -> {
-            Fiber.sleepNanos(young ? 0 : Admission.REFUSABLE_NANOS);
+            Fiber.sleepNanos(young ? 0 : Thresholds.REFUSABLE_NANOS);
             return large.apply(call);
           };
       assertEquals(200, server.send(server.request("/?timeout=60")).statusCode());
@@ -199,7 +199,7 @@ class CallMemoryTest extends OnOneCall {
               call -> {
                 Recipient recipient = call.exchange().recipient();
                 reads.add(fill.apply(recipient));
-                Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+                Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
                 return call.carryThrough(
                     () -> {
                       recipient.beginDownload(1);
@@ -218,7 +218,7 @@ class CallMemoryTest extends OnOneCall {
     String answer =
         ask(
             call -> {
-              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+              Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
               long[] parsedBytes = {0};
               return call.carryThrough(
                   () -> {
@@ -240,7 +240,7 @@ class CallMemoryTest extends OnOneCall {
   @Test
   void workThatFindsNoRoomIsRefusedWhileYoungAndBeginsAgainOnceOld() throws Exception {
     assertTrue(ask(call -> triesAfter(0, call)).contains("no room"));
-    assertEquals("3", ask(call -> triesAfter(Admission.REFUSABLE_NANOS, call)));
+    assertEquals("3", ask(call -> triesAfter(Thresholds.REFUSABLE_NANOS, call)));
   }
 
   @Test
@@ -250,7 +250,7 @@ class CallMemoryTest extends OnOneCall {
           ask(
               call -> {
                 call.exchange().memory().hold().insist(MemoryAccount.PROCESS.limitBytes() / 16);
-                Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+                Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
                 int[] tries = {0};
                 return call.carryThrough(
                     () -> {
@@ -300,7 +300,7 @@ class CallMemoryTest extends OnOneCall {
     steps =
         call -> {
           admit(call);
-          Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+          Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
           int[] tries = {0};
           return call.carryThrough(
               () -> {
@@ -325,7 +325,7 @@ class CallMemoryTest extends OnOneCall {
         "old",
         ask(
             call -> {
-              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+              Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
               return gatherBesideOthers(8 << 20, call);
             }));
   }
@@ -347,7 +347,7 @@ class CallMemoryTest extends OnOneCall {
         ask(
             call -> {
               admit(call);
-              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+              Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
               CompletableFuture<Integer> meanwhile = new CompletableFuture<>();
               return call.carryThrough(
                   () -> {
@@ -374,7 +374,7 @@ class CallMemoryTest extends OnOneCall {
     AtomicInteger atWork = new AtomicInteger();
     steps =
         call -> {
-          Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+          Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
           int[] tries = {0};
           return call.carryThrough(
               () -> {

@@ -11,6 +11,7 @@ import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
@@ -222,7 +223,7 @@ class CallTest extends OnOneCall {
             () -> {
               stalled.complete(null);
               sent.join();
-              Fiber.sleepNanos(2 * Admission.REFUSABLE_NANOS);
+              Fiber.sleepNanos(2 * Thresholds.REFUSABLE_NANOS);
             });
     stalled.join();
     try (Socket socket =
@@ -425,7 +426,7 @@ class CallTest extends OnOneCall {
         ask(
             call -> {
               Query query = admit(call);
-              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+              Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
               query.congestion().worked(TimeUnit.SECONDS.toNanos(1));
               return Fiber.isLong();
             });
@@ -511,7 +512,7 @@ class CallTest extends OnOneCall {
         "spared",
         ask(
             call -> {
-              Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+              Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
               call.checkWrite(reads);
               return "spared";
             }));

@@ -12,6 +12,7 @@ import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
@@ -134,7 +135,7 @@ abstract class OnOneCall {
     String answer;
     do {
       answer =
-          ask(call -> call.ageNanos() > Admission.REFUSABLE_NANOS / 4 ? "old" : next.apply(call));
+          ask(call -> call.ageNanos() > Thresholds.REFUSABLE_NANOS / 4 ? "old" : next.apply(call));
     } while (answer.equals("old"));
     return answer;
   }

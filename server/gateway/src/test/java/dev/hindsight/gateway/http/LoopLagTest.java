@@ -3,7 +3,7 @@ package dev.hindsight.gateway.http;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Thresholds;
 import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +25,7 @@ class LoopLagTest {
     tick(10);
     now += 60 * TICK_NANOS;
     tick(3);
-    assertTrue(lag.nanos(now) > Admission.REFUSABLE_NANOS);
+    assertTrue(lag.nanos(now) > Thresholds.REFUSABLE_NANOS);
     tick(3);
     assertEquals(0, lag.nanos(now));
   }

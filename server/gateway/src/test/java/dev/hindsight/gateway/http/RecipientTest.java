@@ -10,7 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.TestServer;
-import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -63,7 +63,7 @@ class RecipientTest {
     exchange.recipient().is("slow");
     Runnable read = UnreadAnswers.fillShareOf(exchange.recipient());
     try {
-      Fiber.sleepNanos(Admission.REFUSABLE_NANOS);
+      Fiber.sleepNanos(Thresholds.REFUSABLE_NANOS);
       exchange.recipient().beginDownload(1);
     } finally {
       read.run();

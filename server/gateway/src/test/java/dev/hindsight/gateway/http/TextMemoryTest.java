@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.TestServer;
-import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.InputStream;
@@ -66,7 +66,7 @@ class TextMemoryTest {
 
   @Test
   void oneThatIsTooOldToRefuseWaitsForRoom() throws Exception {
-    delayNanos = 2 * Admission.REFUSABLE_NANOS;
+    delayNanos = 2 * Thresholds.REFUSABLE_NANOS;
     others.insist(MemoryAccount.PROCESS.limitBytes());
     try (Socket socket = server.open(HEAD + "x".repeat(20_000))) {
       begun.join();
@@ -80,7 +80,7 @@ class TextMemoryTest {
   @ParameterizedTest
   @ValueSource(strings = {"timeout=1&query=%s", "query=%s&%%74imeout=1"})
   void aFormWaitsForNoLongerThanItsOwnTimeout(String fields) throws Exception {
-    delayNanos = 2 * Admission.REFUSABLE_NANOS;
+    delayNanos = 2 * Thresholds.REFUSABLE_NANOS;
     String form = fields.formatted("x".repeat(BYTES));
     String head =
         "POST / HTTP/1.1\r\nContent-Type: %s\r\nContent-Length: %d\r\n\r\n"
