@@ -16,7 +16,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
@@ -136,7 +135,7 @@ final class ClientConnection extends ChannelDuplexHandler {
       ReferenceCountUtil.release(message);
       channel.close();
     } else {
-      pipelinedRequests += message instanceof HttpRequest ? 1 : 0;
+      pipelinedRequests += message instanceof RequestHead ? 1 : 0;
       pipelined.add(message);
       pipelinedBytes += ConnectionMemory.bytesOf(message);
       adjustReading();
@@ -148,7 +147,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   }
 
   private void take(Object message) {
-    if (message instanceof HttpRequest request && !closing) {
+    if (message instanceof RequestHead request && !closing) {
       current = new Exchange(this, request, Math.max(unacceptedNanos, lag.nanos(Time.nanos())));
       unacceptedNanos = 0;
       started = false;
@@ -301,7 +300,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   private void takePipelined() {
     while (!pipelined.isEmpty() && canTake()) {
       pipelinedBytes -= ConnectionMemory.bytesOf(pipelined.element());
-      pipelinedRequests -= pipelined.element() instanceof HttpRequest ? 1 : 0;
+      pipelinedRequests -= pipelined.element() instanceof RequestHead ? 1 : 0;
       take(pipelined.remove());
     }
     proceed();
@@ -326,9 +325,7 @@ final class ClientConnection extends ChannelDuplexHandler {
     do {
       Fiber.sleepNanos(STRAGGLER_NANOS);
     } while (pipelined.isEmpty() && memory.isMidLine() && Time.nanos() - start < LINE_NANOS);
-    return pipelined.peek() instanceof HttpRequest next
-        ? next.decoderResult().isFailure()
-        : memory.isMidLine();
+    return pipelined.peek() instanceof RequestHead next ? next.fault() != null : memory.isMidLine();
   }
 
   /** Whether this response is the last. Requests after it are dropped. */

@@ -6,8 +6,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpMessageDecoderResult;
-import io.netty.handler.codec.http.HttpRequest;
 
 /** Charges what one connection holds besides its request. It stands before the HTTP decoder. */
 final class ConnectionMemory extends ChannelInboundHandlerAdapter {
@@ -48,9 +46,8 @@ final class ConnectionMemory extends ChannelInboundHandlerAdapter {
   }
 
   static int bytesOf(Object message) {
-    if (message instanceof HttpRequest request
-        && request.decoderResult() instanceof HttpMessageDecoderResult head) {
-      return head.totalSize();
+    if (message instanceof RequestHead head) {
+      return head.bytes();
     }
     return message instanceof HttpContent content ? content.content().readableBytes() : 0;
   }
@@ -73,7 +70,7 @@ final class ConnectionMemory extends ChannelInboundHandlerAdapter {
   /** Hears of a decoded message, and says whether the connection may stay open after it. */
   boolean decoded(Object message) {
     undecodedBytes = 0;
-    int head = message instanceof HttpRequest ? bytesOf(message) : 0;
+    int head = message instanceof RequestHead ? bytesOf(message) : 0;
     if (head <= USUAL_LINE_BYTES || 2L * head <= line.bytes() || own.bytes() == 0) {
       return true;
     }

@@ -13,7 +13,6 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.wire.Fiber;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslHandler;
 import java.io.InputStream;
@@ -24,7 +23,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -52,7 +50,7 @@ public final class Exchange {
   private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
 
   private final ClientConnection connection;
-  private final HttpRequest request;
+  private final RequestHead request;
   private final RequestBody body;
   private final Response response;
   private final AnswerRoom answerRoom;
@@ -67,7 +65,7 @@ public final class Exchange {
   private @Nullable HindsightException interruption;
   private @Nullable CompletableFuture<?> awaited;
   private @Nullable Deadline deadline;
-  private @Nullable String mediaType;
+
   private @Nullable ErrorCode outcome;
   private @Nullable HindsightException failed;
   private @Nullable InetAddress forwardedClient;
@@ -77,20 +75,17 @@ public final class Exchange {
   private Path scratch = TEMPORARY;
   private Supplier<@Nullable HindsightException> review = () -> null;
 
-  Exchange(ClientConnection connection, HttpRequest request, long unseenNanos) {
+  Exchange(ClientConnection connection, RequestHead request, long unseenNanos) {
     this.unseenNanos = unseenNanos;
     this.connection = connection;
     this.request = request;
-    if (!request.uri().startsWith("/")) {
-      RequestFraming.takeAbsoluteForm(request);
-    }
     body = new RequestBody(connection);
     response = new Response(connection, request, memory);
     answerRoom = new AnswerRoom(this);
   }
 
   void checkWellFormed() {
-    Throwable cause = request.decoderResult().cause();
+    Throwable cause = request.fault();
     if (cause != null) {
       connection.closeAfterResponse();
       throw RequestFraming.malformed(cause);
@@ -124,11 +119,11 @@ public final class Exchange {
   }
 
   void holdHead() {
-    text.hold(ConnectionMemory.bytesOf(request));
+    text.hold(request.bytes());
   }
 
   public String method() {
-    return request.method().name();
+    return request.fields().method();
   }
 
   /** Refuses any other method. */
@@ -147,13 +142,13 @@ public final class Exchange {
 
   /** The path, still URL-encoded. */
   public String path() {
-    int end = request.uri().indexOf('?');
-    return end < 0 ? request.uri() : request.uri().substring(0, end);
+    int end = request.target().indexOf('?');
+    return end < 0 ? request.target() : request.target().substring(0, end);
   }
 
   /** The path and the query string. */
   public String target() {
-    return request.uri();
+    return request.target();
   }
 
   /** The scheme, host and port, as the client names them. */
@@ -161,31 +156,27 @@ public final class Exchange {
     boolean secure =
         forwardedSecurely || connection.channel.pipeline().first() instanceof SslHandler;
     return (secure ? "https://" : "http://")
-        + request.headers().get(HttpHeaderNames.HOST, "localhost");
+        + request.fields().headers().get(HttpHeaderNames.HOST, "localhost");
   }
 
+  /** Any header but Content-Length. */
   public @Nullable String header(CharSequence name) {
-    return request.headers().get(name);
+    return RequestHead.START.contentEqualsIgnoreCase(name)
+        ? request.start()
+        : request.fields().headers().get(name);
   }
 
   /** All the lines of a header that holds a list, joined. */
   public String headerList(CharSequence name) {
-    Iterator<? extends CharSequence> lines = request.headers().valueCharSequenceIterator(name);
+    Iterator<? extends CharSequence> lines =
+        request.fields().headers().valueCharSequenceIterator(name);
     String first = lines.hasNext() ? lines.next().toString() : "";
-    return lines.hasNext() ? String.join(",", request.headers().getAll(name)) : first;
+    return lines.hasNext() ? String.join(",", request.fields().headers().getAll(name)) : first;
   }
 
   /** The body's media type in lower case without its parameters, or the empty string. */
   public String mediaType() {
-    if (mediaType == null) {
-      String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
-      int end = type.indexOf(';');
-      mediaType =
-          type.equals(FORM)
-              ? FORM
-              : (end < 0 ? type : type.substring(0, end)).strip().toLowerCase(Locale.ROOT);
-    }
-    return mediaType;
+    return request.fields().mediaType();
   }
 
   /** The peer, unless that is a trusted proxy. */
@@ -254,9 +245,9 @@ public final class Exchange {
   public Parameters parameters() {
     if (parameters == null) {
       parameters = new Parameters();
-      int start = request.uri().indexOf('?');
+      int start = request.target().indexOf('?');
       if (start >= 0) {
-        parameters.add(request.uri().getBytes(ISO_8859_1), start + 1);
+        parameters.add(request.target().getBytes(ISO_8859_1), start + 1);
       }
     }
     return parameters;
@@ -288,7 +279,8 @@ public final class Exchange {
 
   /** Whether a proxy says that it has passed this request on. */
   boolean isProxied() {
-    return Stream.of("X-Forwarded-For", "Forwarded", "Via").anyMatch(request.headers()::contains);
+    return Stream.of("X-Forwarded-For", "Forwarded", "Via")
+        .anyMatch(request.fields().headers()::contains);
   }
 
   /** Waits for the whole body, which must be within the limit of a query's or update's text. */
@@ -303,7 +295,7 @@ public final class Exchange {
           "this DELETE may have a body, and takes none; if it has none, send it with Content-Length: 0");
     }
     // In the loop's queue it would grow too old for a quick refusal.
-    return Fiber.promptly(() -> text.read(HttpUtil.getContentLength(request, 0L), scratch));
+    return Fiber.promptly(() -> text.read(Math.max(0, request.declaredBytes()), scratch));
   }
 
   /** The charset that the Content-Type names, if any. */
@@ -475,7 +467,7 @@ public final class Exchange {
     return told == null ? null : told.code();
   }
 
-  /** The same with its message. */
+  /** The failure that the client was told of, with its message. */
   public @Nullable HindsightException failedWith() {
     return failed;
   }

@@ -20,10 +20,6 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMessage;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.EventExecutor;
 import java.net.InetSocketAddress;
@@ -80,6 +76,8 @@ public final class HttpServer implements AutoCloseable {
             .setMaxChunkSize(MAX_CHUNK_BYTES);
     Map<EventExecutor, Handshakes> handshakes = new HashMap<>();
     loops.forEach(loop -> handshakes.put(loop, new Handshakes(loop, Time::nanos)));
+    Map<EventExecutor, KnownHeads> heads = new HashMap<>();
+    loops.forEach(loop -> heads.put(loop, new KnownHeads()));
     Map<EventExecutor, Flushes> flushes = new HashMap<>();
     loops.forEach(loop -> flushes.put(loop, new Flushes((EventLoop) loop)));
     loops.forEach(loop -> lags.put(loop, new LoopLag(loop)));
@@ -123,7 +121,8 @@ public final class HttpServer implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             memory,
-                            new RequestDecoder(limits),
+                            new RequestDecoder(
+                                limits, requireNonNull(heads.get(channel.eventLoop()))),
                             new ClientConnection(
                                 channel,
                                 memory,
@@ -143,19 +142,6 @@ public final class HttpServer implements AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()));
     }
     listener = bound.channel();
-  }
-
-  private static final class RequestDecoder extends HttpRequestDecoder {
-    RequestDecoder(HttpDecoderConfig limits) {
-      super(limits);
-    }
-
-    /** A proxy may have seen the body end elsewhere, so nothing after it is a request. */
-    @Override
-    protected void handleTransferEncodingChunkedWithContentLength(HttpMessage request) {
-      super.handleTransferEncodingChunkedWithContentLength(request);
-      request.headers().set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    }
   }
 
   private LoopLag lagOf(Channel channel) {

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.hindsight.core.ByteWords;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.wire.Fiber;
@@ -9,10 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,10 +28,6 @@ public final class Parameters {
   private static final int SHORT_FIELD_BYTES = 128;
   private static final int USUAL_COUNT = 32;
 
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long EACH_BYTE = 0x0101010101010101L;
-  private static final long LOW_BITS = 0x7f * EACH_BYTE;
   private static final int[] DIGITS =
       IntStream.range(0, 256).map(unit -> Character.digit(unit, 16)).toArray();
 
@@ -70,9 +64,11 @@ public final class Parameters {
     for (int at = start; at <= encoded.length; at++) {
       // A value goes a word at a time, once that can overwrite nothing unread.
       while (name != null && at - out >= Long.BYTES && at + Long.BYTES <= encoded.length) {
-        long word = (long) WORDS.get(encoded, at);
-        WORDS.set(encoded, out, word ^ (places(word, '+') >>> 7) * ('+' ^ ' '));
-        int plain = Long.numberOfTrailingZeros(places(word, '%') | places(word, '&')) / Byte.SIZE;
+        long word = ByteWords.get(encoded, at);
+        ByteWords.set(encoded, out, word ^ (ByteWords.places(word, '+') >>> 7) * ('+' ^ ' '));
+        int plain =
+            Long.numberOfTrailingZeros(ByteWords.places(word, '%') | ByteWords.places(word, '&'))
+                / Byte.SIZE;
         at += plain;
         out += plain;
         if (plain < Long.BYTES) {
@@ -99,12 +95,6 @@ public final class Parameters {
         encoded[out++] = unit == '+' ? (byte) ' ' : unit;
       }
     }
-  }
-
-  /** The top bit of each byte that is this character. */
-  private static long places(long word, char wanted) {
-    long others = word ^ wanted * EACH_BYTE;
-    return ~(((others & LOW_BITS) + LOW_BITS) | others | LOW_BITS);
   }
 
   /** Negative for any other byte. */

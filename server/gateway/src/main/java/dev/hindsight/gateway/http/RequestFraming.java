@@ -4,7 +4,6 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import java.util.regex.Matcher;
@@ -39,26 +38,22 @@ final class RequestFraming {
   }
 
   /** Netty would take the body to be empty: a PUT would empty its graph, an update do nothing. */
-  static void requireLength(HttpRequest request) {
-    if (!hasLength(request)) {
+  static void requireLength(RequestHead request) {
+    if (!request.hasLength()) {
       throw new HindsightException(ErrorCode.BAD_REQUEST, "a body needs Content-Length or chunks");
     }
-  }
-
-  private static boolean hasLength(HttpRequest request) {
-    return HttpUtil.isContentLengthSet(request) || HttpUtil.isTransferEncodingChunked(request);
   }
 
   /**
    * Most DELETEs have neither a length nor a body, but Node.js sends a body with no length. A proxy
    * passes on only the head of that, which then looks like any other. So both are refused.
    */
-  static boolean isDeleteWithHiddenBody(HttpRequest request, Exchange exchange) {
+  static boolean isDeleteWithHiddenBody(RequestHead request, Exchange exchange) {
     return exchange.method().equals("DELETE")
-        && !hasLength(request)
+        && !request.hasLength()
         && (!exchange.mediaType().isEmpty()
             || exchange.header(HttpHeaderNames.CONTENT_ENCODING) != null
-            || HttpUtil.is100ContinueExpected(request)
+            || request.fields().expectsContinue()
             || exchange.isProxied()
             || exchange.connection().hasTrailingBytes());
   }

@@ -10,10 +10,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
 import java.io.ByteArrayOutputStream;
@@ -50,7 +47,7 @@ public final class Response {
 
   private final ClientConnection connection;
   private final Channel channel;
-  private final HttpRequest request;
+  private final RequestHead request;
   private final RequestMemory memory;
   private final ResponseHead headers = new ResponseHead();
   private State state = State.UNSENT;
@@ -62,7 +59,7 @@ public final class Response {
   private @Nullable Gzip gzip;
   private @Nullable HeldAnswer held;
 
-  Response(ClientConnection connection, HttpRequest request, RequestMemory memory) {
+  Response(ClientConnection connection, RequestHead request, RequestMemory memory) {
     this.memory = memory;
     this.connection = connection;
     this.channel = connection.channel;
@@ -115,7 +112,7 @@ public final class Response {
   public void part(byte[] bytes, int length) {
     if (state == State.UNSENT) {
       prepare(200, length);
-      if (request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+      if (request.fields().version().equals(HttpVersion.HTTP_1_0)) {
         held = new HeldAnswer(memory.hold());
         state = State.HOLDING;
       } else {
@@ -208,9 +205,7 @@ public final class Response {
     }
     state = State.ENDED;
     if (connection.isClosing()) {
-      channel
-          .writeAndFlush(last)
-          .addListener(_ -> connection.finish(request.decoderResult().isSuccess()));
+      channel.writeAndFlush(last).addListener(_ -> connection.finish(request.fault() == null));
     } else if (mayWait && last.readableBytes() <= MAX_UNFLUSHED_BYTES) {
       awaitsFlush = true;
       channel.write(last, channel.voidPromise());
@@ -237,7 +232,7 @@ public final class Response {
 
   /** Tells a client that waits for leave to send its body to go ahead. */
   void inviteBody() {
-    if (!continued && state == State.UNSENT && HttpUtil.is100ContinueExpected(request)) {
+    if (!continued && state == State.UNSENT && request.fields().expectsContinue()) {
       continued = true;
       channel.writeAndFlush(Unpooled.wrappedBuffer(CONTINUE));
     }
@@ -245,20 +240,20 @@ public final class Response {
 
   private void prepare(int status, int firstLength) {
     if (connection.isDraining()
-        || !HttpUtil.isKeepAlive(request)
-        || (!continued && HttpUtil.is100ContinueExpected(request))) {
+        || !request.fields().keepsAlive()
+        || (!continued && request.fields().expectsContinue())) {
       connection.closeAfterResponse();
     }
     if (connection.isClosing()) {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-    } else if (!request.protocolVersion().isKeepAliveDefault()) {
+    } else if (!request.fields().version().isKeepAliveDefault()) {
       headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
     }
     headers.set(NO_SNIFF_NAME, NO_SNIFF);
     if (headers.get(HttpHeaderNames.CACHE_CONTROL) == null) {
       headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     }
-    String encodings = request.headers().get(HttpHeaderNames.ACCEPT_ENCODING);
+    String encodings = request.fields().headers().get(HttpHeaderNames.ACCEPT_ENCODING);
     if (encodings != null
         && status == 200
         && firstLength >= MIN_COMPRESSED_BYTES
@@ -269,7 +264,7 @@ public final class Response {
   }
 
   private boolean wantsBody() {
-    return !request.method().equals(HttpMethod.HEAD);
+    return !request.fields().method().equals("HEAD");
   }
 
   /** The head and the body in one buffer, which leaves in one plain send and one TLS record. */

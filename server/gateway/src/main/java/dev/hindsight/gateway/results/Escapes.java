@@ -1,20 +1,16 @@
 package dev.hindsight.gateway.results;
 
+import static dev.hindsight.core.ByteWords.EACH_BYTE;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.ByteWords;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** How a syntax writes the ASCII characters that cannot stand for themselves. */
 final class Escapes {
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
   /** Strings of JSON and of N-Triples. */
@@ -126,12 +122,12 @@ final class Escapes {
     long found = 0;
     int at = start;
     for (; at < end - Long.BYTES; at += Long.BYTES) {
-      long word = (long) WORDS.get(text, at);
-      WORDS.set(into, to + at - start, word);
+      long word = ByteWords.get(text, at);
+      ByteWords.set(into, to + at - start, word);
       found |= unplain(word);
     }
-    long last = (long) WORDS.get(text, at);
-    WORDS.set(into, to + at - start, last);
+    long last = ByteWords.get(text, at);
+    ByteWords.set(into, to + at - start, last);
     return at == end || (found | unplain(last) << (Byte.SIZE * (at + Long.BYTES - end))) == 0;
   }
 
@@ -139,7 +135,9 @@ final class Escapes {
   private static long unplain(long word) {
     // Subtracting borrows from a byte's high bit only if it is below the amount subtracted.
     long borrows =
-        (word - ' ' * ONES) | ((word ^ '"' * ONES) - ONES) | ((word ^ '\\' * ONES) - ONES);
+        (word - ' ' * EACH_BYTE)
+            | ((word ^ '"' * EACH_BYTE) - EACH_BYTE)
+            | ((word ^ '\\' * EACH_BYTE) - EACH_BYTE);
     return borrows & ~word & HIGH_BITS;
   }
 }

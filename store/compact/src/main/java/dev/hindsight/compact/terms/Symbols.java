@@ -3,9 +3,7 @@ package dev.hindsight.compact.terms;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.hindsight.compact.memory.Memory;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import dev.hindsight.core.ByteWords;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -29,9 +27,6 @@ public final class Symbols {
 
   /** What a sample has more seldom may be chance. */
   private static final int LEAST_USES = 3;
-
-  private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   final int codeBits;
   private final byte[] table;
@@ -131,9 +126,9 @@ public final class Symbols {
     int at = from;
     for (int i = 0; i < codes && at < enough; i++) {
       int entry = (int) Memory.bits(address, bit + (long) i * codeBits, codeBits) * ENTRY_BYTES;
-      long high = (long) WORDS.get(table, entry + Long.BYTES);
-      WORDS.set(into, at, (long) WORDS.get(table, entry));
-      WORDS.set(into, at + Long.BYTES, high);
+      long high = ByteWords.get(table, entry + Long.BYTES);
+      ByteWords.set(into, at, ByteWords.get(table, entry));
+      ByteWords.set(into, at + Long.BYTES, high);
       at += (int) (high >>> (Long.SIZE - Byte.SIZE));
     }
     return at;
