@@ -22,7 +22,8 @@ public enum Service {
   DISK,
   SHARDING,
   SHAPES,
-  HIGH_WATER;
+  HIGH_WATER,
+  QUERY_HISTORY;
 
   /** Whether its callers go in rounds and bunches, and so expect to wait some milliseconds. */
   boolean isPaced() {

@@ -3,6 +3,7 @@ package dev.hindsight.query;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.StepClock;
+import dev.hindsight.query.cache.Watch;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,14 @@ public interface ResultSink {
 
   /** Says where the rows come from, before the first of them. */
   default void served(Served by) {}
+
+  /** Whether its reader will wait for the answer to change, and so wants to hear of a watch. */
+  default boolean wantsWatch() {
+    return false;
+  }
+
+  /** Says what the answer depends on, if the run has noted that. */
+  default void watch(Watch watch) {}
 
   /** Says, at the end of a run, which shortcuts it took in the gateway. */
   default void took(Set<Shortcut> shortcuts) {}

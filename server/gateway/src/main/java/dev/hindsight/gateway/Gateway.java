@@ -45,6 +45,7 @@ import dev.hindsight.gateway.routes.Readiness;
 import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.gateway.routes.Router;
 import dev.hindsight.gateway.routes.RunningRoutes;
+import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.ledger.CommitListener;
@@ -221,6 +222,7 @@ public final class Gateway implements AutoCloseable {
     network.serve(Service.FORWARD, new HolderService(backend, learner, demands, views));
     Forwarder forwarder = new Forwarder(network, gateways, backend, membership, demands, views);
 
+    WaitingReads waits = new WaitingReads(network.loops(), ledger, results);
     Metrics metrics =
         new Metrics(
             admission,
@@ -240,6 +242,7 @@ public final class Gateway implements AutoCloseable {
               all.putAll(copies.textIndexes().metrics());
               all.putAll(results.metrics());
               all.putAll(views.metrics());
+              all.putAll(waits.metrics());
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               all.put("hindsight_audit_lost_lines_total", audit.lost());
               all.put("hindsight_audit_overdue_lines", audit.overdue());
@@ -267,6 +270,7 @@ public final class Gateway implements AutoCloseable {
             audit,
             strays,
             news,
+            waits,
             settings.graphBase());
     try {
       server =

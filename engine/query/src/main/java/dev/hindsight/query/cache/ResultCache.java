@@ -241,6 +241,25 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     return all;
   }
 
+  /**
+   * A watch of all that a query may read, for an answer whose run has given none.
+   *
+   * @param before a catalog no newer than the answer
+   */
+  public Watch watch(Shape shape, Term[] parameters, Catalog before, long stores) {
+    Optional<Dependence> steady = dependenceOf(shape);
+    Dependence dependence = steady.orElseGet(() -> Dependence.of(QueryBlocks.of(shape)));
+    Footprint footprint = dependence.atMost(parameters);
+    dependence.addTo(footprint, before.summary());
+    return new Watch(
+        writes,
+        dependence,
+        footprint.isTooLarge() ? null : footprint.regions(),
+        before,
+        stores,
+        steady.isPresent());
+  }
+
   /** Empty if a shape's answers depend on more than the data. */
   private Optional<Dependence> dependenceOf(Shape shape) {
     Optional<Dependence> known = dependences.getIfPresent(shape.id());
@@ -268,7 +287,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     if (entry != null && answers(entry, key, query, sink)) {
       return;
     }
-    if (entry == null && !doorkeeper.again(key.hashCode())) {
+    if (entry == null && !sink.wantsWatch() && !doorkeeper.again(key.hashCode())) {
       count(Miss.NEW);
       next.run(query, sink);
       return;
@@ -280,7 +299,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
       }
     }
     count(entry == null ? Miss.ABSENT : Miss.WRITTEN);
-    if (refills.isDue(key.hashCode())) {
+    if (sink.wantsWatch() || refills.isDue(key.hashCode())) {
       try (SharedWork<Key>.Lead lead = running.lead(key, query)) {
         fill(key, lead, sink);
       }
@@ -319,6 +338,11 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     if (entry.unpaidHits > 0 && --entry.unpaidHits == 0) {
       refills.used(key.hashCode());
     }
+    if (sink.wantsWatch()) {
+      sink.watch(
+          new Watch(
+              writes, entry.dependence, entry.regions, query.catalog(), query.stores(), true));
+    }
     sink.plan(entry.plan, entry.source);
     sink.served(Served.CACHE);
     if (entry.rows > 0) {
@@ -349,6 +373,9 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
         read = dependence.atMost(query.parameters());
         dependence.addTo(read, catalog.summary());
       }
+    }
+    if (sink.wantsWatch() && dependence != null && !read.isTooLarge()) {
+      sink.watch(new Watch(writes, dependence, read.regions(), catalog, query.stores(), true));
     }
     if (recorder.tooLarge
         || (dependence != null && read.isTooLarge())

@@ -72,17 +72,22 @@ final class VisibleWrites {
   }
 
   boolean untouchedSince(long version, long[] regions, Query query, Dependence dependence) {
-    if (query.stores() == ReadSet.ALL_STORES) {
+    return untouchedSince(version, regions, query.stores(), query.catalog(), dependence);
+  }
+
+  boolean untouchedSince(
+      long version, long[] regions, long stores, Catalog catalog, Dependence dependence) {
+    if (stores == ReadSet.ALL_STORES) {
       return anywhere.untouchedSince(regions, version);
     }
-    for (long rest = query.stores(); rest != 0; rest &= rest - 1) {
+    for (long rest = stores; rest != 0; rest &= rest - 1) {
       if (replaced.get(Long.numberOfTrailingZeros(rest)) > version) {
         return false;
       }
     }
-    Catalog catalog = query.catalog();
+
     long needed =
         dependence.listsCatalog() ? ReadSet.ALL_STORES : dependence.stores(catalog.summary());
-    return byStore.untouchedIn(query.stores() & needed, regions, version);
+    return byStore.untouchedIn(stores & needed, regions, version);
   }
 }

@@ -24,7 +24,7 @@ public final class Origins {
   /** No answer allows credentials, so the star covers any header. Old browsers need the names. */
   private static final String EXPOSED =
       "Hindsight-Version, Hindsight-Era, Hindsight-Served, Hindsight-Shape, Hindsight-Plan,"
-          + " Hindsight-Plan-Source, Retry-After, Location, *";
+          + " Hindsight-Plan-Source, Retry-After, Location, ETag, Preference-Applied, *";
 
   private final Set<String> allowed;
   private final boolean open;
@@ -92,7 +92,7 @@ public final class Origins {
         .header(HttpHeaderNames.ACCESS_CONTROL_ALLOW_METHODS, "GET, HEAD, POST, PUT, DELETE")
         .header(
             HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS,
-            "Authorization, Accept, Content-Type, Content-Encoding, Idempotency-Key, *")
+            "Authorization, Accept, Content-Type, Content-Encoding, Idempotency-Key, If-None-Match, Prefer, *")
         .header(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600)
         .end(204, new byte[0], 0);
   }

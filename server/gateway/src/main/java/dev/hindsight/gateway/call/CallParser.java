@@ -57,7 +57,7 @@ public final class CallParser {
   }
 
   /** Returns what ends the charge for all that is parsed from now on. */
-  Runnable mark() {
+  public Runnable mark() {
     int before = parses.size();
     return () -> {
       while (parses.size() > before) {

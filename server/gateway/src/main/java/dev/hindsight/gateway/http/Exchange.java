@@ -56,10 +56,10 @@ public final class Exchange {
   private final AnswerRoom answerRoom;
   private final RequestMemory memory = RequestMemory.passing(MemoryAccount.PROCESS);
   private final RequestText text = new RequestText(this);
-  private final long arrivalNanos = Time.nanos();
+  private long arrivalNanos = Time.nanos();
 
   /** For how long it may have waited to be read. That brings no deadline forward. */
-  private final long unseenNanos;
+  private long unseenNanos;
 
   private @Nullable Parameters parameters;
   private @Nullable HindsightException interruption;
@@ -381,6 +381,25 @@ public final class Exchange {
     if (awaited != null) {
       awaited.completeExceptionally(cause);
     }
+  }
+
+  /** Gives up the answer and the deadline of a read that waits for its answer to change. */
+  public void rest() {
+    connection.timer.clear();
+    deadline = null;
+    review = () -> null;
+    response.whenStalled(Runnable::run);
+    answerRoom.free();
+    text.makeWay();
+    memory.expectNothing();
+    memory.linger();
+  }
+
+  /** Ends a {@link #rest}. Deadlines, admission and metrics take it for a request that is new. */
+  public void arriveAgain() {
+    arrivalNanos = Time.nanos();
+    unseenNanos = 0;
+    memory.pass();
   }
 
   /** Whether the gateway is stopping, and waits for this request to end. */

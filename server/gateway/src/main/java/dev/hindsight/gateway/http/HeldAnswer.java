@@ -7,8 +7,9 @@ import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A long answer to an HTTP/1.0 peer, kept until its length is known. That version has no chunks,
- * and a proxy that speaks it passes a broken connection on as the answer's end.
+ * A long answer that is kept until its end. That of a conditional read waits for its tag. One to an
+ * HTTP/1.0 peer waits for its length: that version has no chunks, and a proxy that speaks it passes
+ * a broken connection on as the answer's end.
  */
 final class HeldAnswer {
   private static final long MAX_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 8);
@@ -24,7 +25,7 @@ final class HeldAnswer {
     if (bytes() + part.length > MAX_BYTES) {
       throw new HindsightException(
           ErrorCode.MEMORY_LIMIT,
-          ("an answer over HTTP/1.0 has a limit of %d MiB; use HTTP/1.1, which nginx does with"
+          ("an answer over HTTP/1.0, or with If-None-Match, has a limit of %d MiB; leave that header out, and use HTTP/1.1, which nginx does with"
                   + " 'proxy_http_version 1.1'")
               .formatted(MAX_BYTES >> 20));
     }

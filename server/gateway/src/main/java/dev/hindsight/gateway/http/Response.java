@@ -54,6 +54,7 @@ public final class Response {
 
   private boolean continued;
   private boolean awaitsFlush;
+  private boolean holdsWhole;
   private Consumer<Runnable> stalled = Runnable::run;
   private Runnable succeeding = () -> {};
   private @Nullable Gzip gzip;
@@ -108,11 +109,22 @@ public final class Response {
     send(status, HttpHeaderValues.APPLICATION_JSON, Json.write(value));
   }
 
+  /** Keeps all parts back until the last, so that the head can still depend on them. */
+  public void holdWhole() {
+    holdsWhole = true;
+  }
+
+  /** Says that the client has the answer already, as the last act of a handler. */
+  public void endUnchanged() {
+    headers.remove(HttpHeaderNames.CONTENT_TYPE);
+    finish(HttpResponseStatus.NOT_MODIFIED.code(), NOTHING, 0, true);
+  }
+
   /** Sends a part of a successful response, and waits while too much is unsent. */
   public void part(byte[] bytes, int length) {
     if (state == State.UNSENT) {
       prepare(200, length);
-      if (request.fields().version().equals(HttpVersion.HTTP_1_0)) {
+      if (holdsWhole || request.fields().version().equals(HttpVersion.HTTP_1_0)) {
         held = new HeldAnswer(memory.hold());
         state = State.HOLDING;
       } else {
@@ -159,7 +171,7 @@ public final class Response {
   }
 
   /** Drops the parts that have not been sent. If none has, an error can take their place. */
-  void discardUnsent() {
+  public void discardUnsent() {
     if (held != null) {
       held.discard();
     }
@@ -271,7 +283,9 @@ public final class Response {
   private ByteBuf whole(int status, byte[] bytes, int length) {
     byte[] body = gzip == null ? bytes : gzip.compress(bytes, length, true);
     int bodyLength = gzip == null ? length : body.length;
-    boolean hasBody = status != HttpResponseStatus.NO_CONTENT.code();
+    boolean hasBody =
+        status != HttpResponseStatus.NO_CONTENT.code()
+            && status != HttpResponseStatus.NOT_MODIFIED.code();
     if (hasBody) {
       headers.set(HttpHeaderNames.CONTENT_LENGTH, bodyLength);
     }

@@ -2,12 +2,15 @@ package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
+import dev.hindsight.gateway.http.Conditions;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Response;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.Served;
+import dev.hindsight.query.cache.Watch;
+import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.util.AsciiString;
@@ -45,6 +48,11 @@ public abstract sealed class Answer implements ResultSink
   private int longestTextBytes;
   private long count;
   private Served served = Served.STORES;
+  private @Nullable ParsedQuery query;
+  private @Nullable AnswerTag tag;
+  private @Nullable Conditions conditions;
+  private @Nullable Watch watch;
+  private boolean ended;
 
   Answer(Exchange exchange, Format format) {
     this(exchange, format.contentType());
@@ -55,6 +63,48 @@ public abstract sealed class Answer implements ResultSink
     this.contentType = contentType;
     buffers = exchange.memory().open();
     exchange.answerRoom().freeWith(this::release);
+  }
+
+  /**
+   * Gives the answer to a query a tag, unless it begins to leave before its end. That of a
+   * conditional read never does.
+   */
+  public final void tagAs(ParsedQuery asked, @Nullable Conditions given) {
+    query = asked;
+    tag = new AnswerTag(AnswerTag.isOrdered(asked));
+    conditions = given;
+    if (given != null) {
+      exchange.response().holdWhole();
+    }
+  }
+
+  /** The query that it was {@linkplain #tagAs tagged as}. */
+  public final @Nullable ParsedQuery query() {
+    return query;
+  }
+
+  final @Nullable AnswerTag tag() {
+    return tag;
+  }
+
+  /** Adds the row or triple that was just written to the tag. */
+  void addWritten(AnswerTag to, Output out) {
+    to.addWritten(out);
+  }
+
+  @Override
+  public final boolean wantsWatch() {
+    return conditions != null && conditions.waitSeconds() > 0;
+  }
+
+  @Override
+  public final void watch(Watch given) {
+    watch = given;
+  }
+
+  /** What its run says that it depends on, if it has said. */
+  public final @Nullable Watch watch() {
+    return watch;
   }
 
   abstract void start(Output out);
@@ -109,6 +159,9 @@ public abstract sealed class Answer implements ResultSink
       output = null;
     }
     count = 0;
+    if (tag != null) {
+      tag.reset();
+    }
     return true;
   }
 
@@ -119,11 +172,38 @@ public abstract sealed class Answer implements ResultSink
 
   /** Sends what is left. Call it only if the query has succeeded. */
   public final void finish() {
-    Output out = output();
-    end(out);
+    boolean unchanged = isUnchanged();
     exchange.check();
-    response().endAnswer(out.bytes(), out.length());
-    Output.SPARES.giveBack(out);
+    if (tag != null) {
+      exchange.response().header(HttpHeaderNames.ETAG, tag.text());
+    }
+    if (unchanged) {
+      discard();
+      exchange.response().endUnchanged();
+    } else {
+      Output out = output();
+      response().endAnswer(out.bytes(), out.length());
+      Output.SPARES.giveBack(out);
+    }
+  }
+
+  /** Ends the rows of a query that has succeeded, and says whether the client has them already. */
+  public final boolean isUnchanged() {
+    if (!ended) {
+      ended = true;
+      Output out = output();
+      end(out);
+      if (tag != null) {
+        tag.addWritten(out);
+      }
+    }
+    return conditions != null && tag != null && conditions.names(tag.text());
+  }
+
+  /** Drops an answer that {@link #isUnchanged}. */
+  public final void discard() {
+    exchange.response().discardUnsent();
+    reset();
   }
 
   /** Taken late, so that a query holds no buffer while it waits for its first rows. */
@@ -132,6 +212,9 @@ public abstract sealed class Answer implements ResultSink
       output = Output.SPARES.borrow();
       output.betweenPieces(this::wrotePiece);
       start(output);
+      if (tag != null) {
+        tag.addWritten(output);
+      }
     }
     return output;
   }
@@ -139,17 +222,21 @@ public abstract sealed class Answer implements ResultSink
   /** Counts a row or a triple that was written, and sends a part if there is enough. */
   final void wrote(Output out) {
     count++;
-    sendIfFull(out);
+    if (tag != null) {
+      addWritten(tag, out);
+    }
+    sendIfFull(out, true);
   }
 
   /** A long text leaves in parts, so that the buffer never has to hold all of it. */
   private void wrotePiece(int textBytes) {
     longestTextBytes = Math.max(longestTextBytes, textBytes);
     buffers.resize(grownBytes + termBytes());
-    sendIfFull(output());
+    // A row that is to have a tag is hashed whole.
+    sendIfFull(output(), conditions == null);
   }
 
-  private void sendIfFull(Output out) {
+  private void sendIfFull(Output out, boolean maySend) {
     if (out.grownBytes() > grownBytes) {
       if (!exchange.memory().isAnswering()) {
         exchange.recipient().checkRoom();
@@ -157,13 +244,17 @@ public abstract sealed class Answer implements ResultSink
       grownBytes = out.grownBytes();
       buffers.resize(grownBytes + termBytes());
     }
-    if (out.length() >= sendAtBytes) {
+    if (maySend && out.length() >= sendAtBytes) {
       exchange.check();
       if (!exchange.memory().isAnswering()) {
         begin();
       }
       response().part(out.bytes(), out.length());
       out.clear();
+      tag = conditions == null ? null : tag;
+      if (tag != null) {
+        tag.skipWritten(out);
+      }
       sendAtBytes = PART_BYTES;
       Fiber.pass();
     }

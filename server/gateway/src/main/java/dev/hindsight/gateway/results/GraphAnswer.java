@@ -32,6 +32,10 @@ public final class GraphAnswer extends Answer {
   private final Slice object = new Slice();
   private final Slice key = new Slice();
   private final @Nullable DistinctTriples distinct;
+
+  /** New blank nodes have other labels in each answer, so the tag is then of the solutions. */
+  private final boolean makesBlankNodes;
+
   private long solutions;
   private int tried;
 
@@ -47,6 +51,10 @@ public final class GraphAnswer extends Answer {
     distinct =
         scratch == null ? null : new DistinctTriples(scratch, exchange.memory(), this::check);
     this.template = template;
+    makesBlankNodes =
+        template.stream()
+            .anyMatch(
+                it -> it.subject() instanceof Place.Fresh || it.object() instanceof Place.Fresh);
     writer = format.triples();
   }
 
@@ -54,6 +62,10 @@ public final class GraphAnswer extends Answer {
   public void rows(int[][] columns, int count, Terms terms) {
     for (int row = 0; row < count; row++, solutions++) {
       terms.readAhead(columns, row, count);
+      AnswerTag tag = tag();
+      if (makesBlankNodes && tag != null) {
+        tag.add(hashOf(columns, row, terms));
+      }
       for (TemplateTriple triple : template) {
         if (++tried % TRIPLES_PER_BREATH == 0) {
           Fiber.maybeYield();
@@ -66,6 +78,29 @@ public final class GraphAnswer extends Answer {
           write();
         }
       }
+    }
+  }
+
+  private long hashOf(int[][] columns, int row, Terms terms) {
+    long hash = 0;
+    for (TemplateTriple triple : template) {
+      for (Place place : List.of(triple.subject(), triple.predicate(), triple.object())) {
+        long cell =
+            place instanceof Place.Fresh(int number)
+                ? number + 1
+                : fill(key, place, columns, row, terms) ? key.hash() : 0;
+        hash = AnswerTag.combine(hash, cell);
+      }
+    }
+    return hash;
+  }
+
+  @Override
+  void addWritten(AnswerTag to, Output out) {
+    if (makesBlankNodes) {
+      to.skipWritten(out);
+    } else {
+      to.addWritten(out);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.http.Conditions;
 import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
@@ -45,12 +46,14 @@ final class Descriptions implements ResultSink, Lookups.Rows, AutoCloseable {
     memory = call.exchange().memory().open();
   }
 
-  static Answer answer(Call call, ParsedQuery parsed, Query query) {
+  static Answer answer(
+      Call call, ParsedQuery parsed, Query query, @Nullable Conditions conditions) {
     return Format.answer(
         call.exchange(),
         true,
         format -> {
           GraphAnswer answer = new GraphAnswer(call.exchange(), format, List.of());
+          answer.tagAs(parsed, conditions);
           try (Descriptions descriptions = new Descriptions(call, answer)) {
             descriptions.run(call, parsed, query);
           }

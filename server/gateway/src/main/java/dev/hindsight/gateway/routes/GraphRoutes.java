@@ -14,6 +14,7 @@ import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.ReadScope;
+import dev.hindsight.gateway.http.Conditions;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.gateway.results.Answer;
@@ -21,6 +22,7 @@ import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.gateway.results.QuadAnswer;
+import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.GraphClaim;
 import dev.hindsight.gateway.write.IdempotencyKey;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongBiFunction;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,9 +53,11 @@ final class GraphRoutes {
 
   private final String graphBase;
   private final Readiness readiness;
+  private final WaitingReads waits;
 
   /** A graph that is named by a path has that path after {@code graphBase} as its IRI. */
-  GraphRoutes(String graphBase, Readiness readiness) {
+  GraphRoutes(String graphBase, Readiness readiness, WaitingReads waits) {
+    this.waits = waits;
     this.readiness = readiness;
     this.graphBase = graphBase;
   }
@@ -187,7 +192,7 @@ final class GraphRoutes {
     switch (call.exchange().method()) {
       case "PUT", "POST" -> upload(call);
       case "DELETE" -> delete(call);
-      default -> read(call);
+      default -> waits.serve(call, this::read);
     }
   }
 
@@ -261,7 +266,7 @@ final class GraphRoutes {
     }
   }
 
-  private void read(Call call) {
+  private Answer read(Call call, @Nullable Conditions conditions) {
     Parameters given = call.parameters();
     ReadKind.GRAPH.check(given);
     // With no other name for a graph, a store's name is that of its own.
@@ -269,13 +274,13 @@ final class GraphRoutes {
     String only = given.one("only-store");
     call.readWithin(ReadScope.of(given, only == null && named ? given.one("store") : only));
     call.enter(Admission.Kind.LIGHT, description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
-    call.carryThrough(() -> answer(call)).finish();
+    return call.carryThrough(() -> answer(call, conditions));
   }
 
-  private Answer answer(Call call) {
+  private Answer answer(Call call, @Nullable Conditions conditions) {
     Exchange exchange = call.exchange();
     Term graph = graphOf(call);
-    boolean runs = exchange.method().equals("GET");
+    boolean runs = exchange.method().equals("GET") || conditions != null;
     ParsedQuery all = graph == null ? Lookups.allQuads() : Lookups.allTriples();
     Dataset dataset = graph == null ? Dataset.EVERYTHING : Lookups.only(graph);
     Query query =
@@ -287,20 +292,20 @@ final class GraphRoutes {
     if (graph != null) {
       requireExisting(call, graph);
     }
+    UnaryOperator<Answer> filled =
+        answer -> {
+          if (runs) {
+            answer.tagAs(all, conditions);
+            call.backend().runner().run(query, answer);
+          }
+          return answer;
+        };
     return graph == null
-        ? filled(call, query, new QuadAnswer(exchange))
+        ? filled.apply(new QuadAnswer(exchange))
         : Format.answer(
             exchange,
             true,
-            format ->
-                filled(call, query, new GraphAnswer(exchange, format, GraphAnswer.AS_SELECTED)));
-  }
-
-  private static Answer filled(Call call, Query query, Answer answer) {
-    if (call.exchange().method().equals("GET")) {
-      call.backend().runner().run(query, answer);
-    }
-    return answer;
+            format -> filled.apply(new GraphAnswer(exchange, format, GraphAnswer.AS_SELECTED)));
   }
 
   private void delete(Call call) {

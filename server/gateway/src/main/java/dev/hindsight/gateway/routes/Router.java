@@ -13,6 +13,7 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.gateway.write.FormerWriters;
 import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.gateway.write.StrayGraphs;
@@ -56,6 +57,7 @@ public final class Router implements Consumer<Exchange> {
       AuditLog audit,
       StrayGraphs strays,
       AccessChangeFeed news,
+      WaitingReads waits,
       String graphBase) {
     this.backend = backend;
     this.policies = policies;
@@ -68,8 +70,8 @@ public final class Router implements Consumer<Exchange> {
     this.copies = copies;
     this.running = running;
     this.changes = changes;
-    sparql = new SparqlRoutes(learner, forwarder, copies);
-    graphs = new GraphRoutes(graphBase, readiness);
+    sparql = new SparqlRoutes(learner, forwarder, copies, waits);
+    graphs = new GraphRoutes(graphBase, readiness, waits);
     admin = new AdminRoutes(learner, shapes, news, ConcealedNames.ofPredicates());
   }
 

@@ -13,12 +13,14 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.forward.Forwarder;
+import dev.hindsight.gateway.http.Conditions;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Parameters;
 import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.SolutionAnswer;
+import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.gateway.write.FormerWriters;
 import dev.hindsight.gateway.write.Updates;
 import dev.hindsight.learning.Learner;
@@ -35,7 +37,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The SPARQL 1.1 Protocol, and {@code /explain}, which takes its texts in the same ways. */
-record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
+record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies, WaitingReads waits) {
   private static final String QUERY_TYPE = "application/sparql-query";
   static final String UPDATE_TYPE = "application/sparql-update";
   private static final byte[] QUERY_FIELD = "query=".getBytes(UTF_8);
@@ -79,7 +81,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     if (query != null && update == null && route == Route.EXPLAIN && Explanations.isUpdate(query)) {
       explainUpdate(call, query);
     } else if (query != null && update == null && route != Route.UPDATE) {
-      query(call, asked(call, query), route == Route.EXPLAIN);
+      query(call, query, route == Route.EXPLAIN);
     } else if (update != null && query == null && route != Route.EXPLAIN) {
       update(call, update);
     } else if (update != null && query == null) {
@@ -150,16 +152,25 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
         bindings);
   }
 
-  private void query(Call call, QueryText text, boolean explaining) {
-    Exchange exchange = call.exchange();
-    call.enter(Admission.Kind.LIGHT, text.text(), Call.USUAL_TIMEOUT_MILLIS);
+  private void query(Call call, String query, boolean explaining) {
     if (explaining) {
-      exchange.response().json(200, call.carryThrough(() -> explain(call, text)));
-      return;
+      QueryText text = enter(call, query);
+      call.exchange().response().json(200, call.carryThrough(() -> explain(call, text)));
+    } else {
+      waits.serve(call, (own, conditions) -> run(own, enter(own, query), conditions));
     }
-    Answer answer = call.carryThrough(() -> answer(call, text));
-    answer.finish();
+  }
+
+  private static QueryText enter(Call call, String query) {
+    QueryText text = asked(call, query);
+    call.enter(Admission.Kind.LIGHT, text.text(), Call.USUAL_TIMEOUT_MILLIS);
+    return text;
+  }
+
+  private Answer run(Call call, QueryText text, @Nullable Conditions conditions) {
+    Answer answer = call.carryThrough(() -> answer(call, text, conditions));
     call.backend().served().add(answer.served());
+    return answer;
   }
 
   private static ParsedQuery parse(Call call, QueryText text) {
@@ -208,21 +219,27 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
     call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.queries().shape());
   }
 
-  private Answer answer(Call call, QueryText text) {
+  private Answer answer(Call call, QueryText text, @Nullable Conditions conditions) {
     ParsedQuery parsed = parse(call, text);
     Dataset dataset = datasetOf(call, parsed);
     Exchange exchange = call.exchange();
     if (parsed.form() == ParsedQuery.Form.DESCRIBE) {
       Query query = call.queries().admit(parsed, dataset);
       label(call, query.catalog().version());
-      return Descriptions.answer(call, parsed, query);
+      return Descriptions.answer(call, parsed, query, conditions);
     }
     boolean graph = parsed.form() == ParsedQuery.Form.CONSTRUCT;
-    return Format.answer(exchange, graph, format -> answer(call, text, parsed, dataset, format));
+    return Format.answer(
+        exchange, graph, format -> answer(call, text, parsed, dataset, format, conditions));
   }
 
   private Answer answer(
-      Call call, QueryText text, ParsedQuery parsed, Dataset dataset, Format format) {
+      Call call,
+      QueryText text,
+      ParsedQuery parsed,
+      Dataset dataset,
+      Format format,
+      @Nullable Conditions conditions) {
     Exchange exchange = call.exchange();
     Answer answer =
         parsed.form() == ParsedQuery.Form.CONSTRUCT
@@ -231,6 +248,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies) {
                 exchange,
                 format,
                 parsed.form() == ParsedQuery.Form.ASK ? null : parsed.variables());
+    answer.tagAs(parsed, conditions);
     Forwarder.Reply forwarded = forwarder.run(call, text, parsed, dataset);
     if (forwarded != null) {
       label(call, forwarded.version());
