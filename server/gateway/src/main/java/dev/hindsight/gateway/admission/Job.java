@@ -93,6 +93,14 @@ public abstract class Job implements Congestion, AutoCloseable {
     judge(of, Long.MAX_VALUE);
   }
 
+  /** Refuses a query that has waited in an overloaded proxy since a time of that proxy's clock. */
+  protected final void screenWaitIn(Object proxy, long startNanos) {
+    if (resources.shedsFrom(proxy, startNanos, Time.nanos()) && isRefusable()) {
+      admission.strained();
+      throw admission.snapshots().explain(resources.cpu.refusal);
+    }
+  }
+
   /** Lets the request in or refuses it, runs {@code placed}, and waits for the loop. */
   public final void enter(Kind as, Runnable placed) {
     long leftNanos = leftNanos();

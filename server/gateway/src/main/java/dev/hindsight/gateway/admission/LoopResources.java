@@ -46,6 +46,7 @@ final class LoopResources {
   private final Clients clients;
   private final Clock clock;
   private final Map<String, Permits> stores = new HashMap<>();
+  private final LinkedHashMap<Object, ProxyQueue> proxies = new LinkedHashMap<>();
   private final LinkedHashMap<Object, ClientQueues> seats = new LinkedHashMap<>(16, 0.75f, true);
 
   private int inHand;
@@ -88,6 +89,18 @@ final class LoopResources {
         ageNanos,
         leftNanos,
         now);
+  }
+
+  /**
+   * Whether to refuse a query for its wait in a proxy. A loop that has nothing in hand serves it,
+   * since that wait is then not of its making.
+   */
+  boolean shedsFrom(Object proxy, long startNanos, long now) {
+    ProxyQueue queue = proxies.computeIfAbsent(proxy, _ -> new ProxyQueue(startNanos, now));
+    if (proxies.size() > MOST_CLIENTS) {
+      proxies.pollFirstEntry();
+    }
+    return queue.sheds(startNanos, now) && inHand > 0;
   }
 
   /** Refuses a query that is not light, if slow work is late on a starved machine. */

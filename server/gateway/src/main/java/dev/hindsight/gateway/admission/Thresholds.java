@@ -97,6 +97,19 @@ public final class Thresholds {
   /** A gateway counts as strained for so long after it has refused a light request. */
   static final long STRAINED_NANOS = 2 * SECOND;
 
+  // A queue in a proxy
+
+  /** Under overload, a query that has waited there for longer is refused. */
+  static final long PROXY_WAIT_NANOS = 20 * MILLI;
+
+  /** That overload shows once the least wait has grown in so many windows of this length. */
+  static final int PROXY_GROWING_WINDOWS = 3;
+
+  static final long PROXY_WINDOW_NANOS = 100 * MILLI;
+
+  /** Refusals end a real queue within this time. */
+  static final long PROXY_REBASE_NANOS = 2 * SECOND;
+
   // Heavy queries
 
   static final long HEAVY_NANOS = RunQueue.LONG_NANOS;

@@ -47,6 +47,7 @@ public final class CallJob extends Job {
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     if (kind == Admission.Kind.LIGHT && mayRefuse()) {
       exchange.recipient().checkRoom();
+      exchange.proxyStartNanos().ifPresent(nanos -> screenWaitIn(exchange.peer(), nanos));
     }
     exchange.response().whenStalled(this::standAside);
     exchange.reviewWith(this::review);

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -181,9 +182,17 @@ public final class Exchange {
 
   /** The peer, unless that is a trusted proxy. */
   public InetAddress client() {
-    return forwardedClient != null
-        ? forwardedClient
-        : ((InetSocketAddress) connection.channel.remoteAddress()).getAddress();
+    return forwardedClient != null ? forwardedClient : peer();
+  }
+
+  public InetAddress peer() {
+    return ((InetSocketAddress) connection.channel.remoteAddress()).getAddress();
+  }
+
+  /** When a trusted proxy says that it received the request, by its own clock. */
+  public OptionalLong proxyStartNanos() {
+    String start = forwardedClient == null ? null : header(RequestStart.HEADER);
+    return start == null ? OptionalLong.empty() : RequestStart.nanosOf(start);
   }
 
   /** Takes a proxy's word for who the client is, and whether it used HTTPS. */

@@ -1,0 +1,75 @@
+package dev.hindsight.gateway.admission;
+
+import static dev.hindsight.gateway.admission.Thresholds.PROXY_GROWING_WINDOWS;
+import static dev.hindsight.gateway.admission.Thresholds.PROXY_REBASE_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.PROXY_WAIT_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.PROXY_WINDOW_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.SHEDDING_NANOS;
+
+/**
+ * The queue in one proxy, as the times show at which it received its requests. A proxy with few
+ * connections hides an overload from the gateway, and only refusals can shorten its queue.
+ *
+ * <p>The two clocks need not agree. A wait is the amount by which a request took longer than the
+ * quickest, and only a wait that keeps growing is an overload. After a pause it shrinks, and after
+ * a step of the proxy's clock it stays the same. For one event loop.
+ */
+final class ProxyQueue {
+  /** The least growth in a window, as a share of it. Clocks drift far less. */
+  private static final double LEAST_GROWTH = 0.02;
+
+  /** This clock less the proxy's, for a request that did not wait. */
+  private long offsetNanos;
+
+  private long windowNanos;
+  private long leastNanos;
+  private long earlierLeastNanos;
+  private int growingWindows;
+
+  /** When a request last came within the limit, and when one was last shed. */
+  private long promptNanos;
+
+  private long shedNanos;
+
+  ProxyQueue(long startNanos, long now) {
+    offsetNanos = now - startNanos;
+    windowNanos = now;
+    promptNanos = now;
+    shedNanos = now - SHEDDING_NANOS;
+  }
+
+  /** Hears of a request that the proxy received at some time, and says whether to refuse it. */
+  boolean sheds(long startNanos, long now) {
+    if (now - windowNanos >= PROXY_WINDOW_NANOS) {
+      endWindow(now);
+    }
+    long waitNanos = now - startNanos - offsetNanos;
+    if (waitNanos < 0) {
+      offsetNanos += waitNanos;
+      waitNanos = 0;
+    }
+    leastNanos = Math.min(leastNanos, waitNanos);
+    if (waitNanos <= PROXY_WAIT_NANOS) {
+      promptNanos = now;
+      return false;
+    }
+    boolean sheds = growingWindows >= PROXY_GROWING_WINDOWS || now - shedNanos < SHEDDING_NANOS;
+    shedNanos = sheds ? now : shedNanos;
+    return sheds;
+  }
+
+  private void endWindow(long now) {
+    boolean grew = (double) (leastNanos - earlierLeastNanos) > LEAST_GROWTH * PROXY_WINDOW_NANOS;
+    boolean steady = now - windowNanos < 2 * PROXY_WINDOW_NANOS;
+    growingWindows = grew && steady ? growingWindows + 1 : 0;
+    earlierLeastNanos = leastNanos;
+    // A wait that neither grows nor ends is the clock's.
+    if (now - promptNanos > PROXY_REBASE_NANOS && !grew) {
+      offsetNanos += leastNanos;
+      earlierLeastNanos = 0;
+      promptNanos = now;
+    }
+    windowNanos = now;
+    leastNanos = Long.MAX_VALUE;
+  }
+}

@@ -1,0 +1,94 @@
+package dev.hindsight.gateway.admission;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.LongSummaryStatistics;
+import java.util.Random;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A proxy passes requests on in order, to a loop that serves 8,000 a second. */
+class ProxyQueueTest {
+  private static final long MILLI = 1_000_000;
+  private static final long SECOND = 1000 * MILLI;
+  private static final long COST = SECOND / 8000;
+  private static final long START = 5 * SECOND;
+  private static final long SETTLED = START + 4 * SECOND;
+  private static final long END = SETTLED + 20 * SECOND;
+
+  private final LongSummaryStatistics answers = new LongSummaryStatistics();
+  private int refused;
+  private int refusedOnceSettled;
+  private long pauseNanos;
+
+  /** The proxy's clock is a year ahead, and counts whole milliseconds. */
+  private LongUnaryOperator clock = nanos -> nanos / MILLI * MILLI + 365 * 86_400 * SECOND;
+
+  private void offer(double load) {
+    Random random = new Random(1);
+    ProxyQueue queue = new ProxyQueue(clock.applyAsLong(0), 0);
+    long now = 0;
+    for (long due = 0; due < END; ) {
+      now = Math.max(now, due);
+      now += Math.max(0, pauseNanos - now % (10 * SECOND));
+      if (queue.sheds(clock.applyAsLong(due), now)) {
+        now += COST / 10;
+        refused++;
+        refusedOnceSettled += due > SETTLED ? 1 : 0;
+      } else {
+        now += COST;
+        if (due > SETTLED) {
+          answers.accept(now - due);
+        }
+      }
+      due += (long) (random.nextExponential() * COST / (due < START ? 0.5 : load));
+    }
+  }
+
+  private void stepTheClockBackAt(long when) {
+    LongUnaryOperator before = clock;
+    clock = nanos -> before.applyAsLong(nanos) - (nanos > when ? 60 * SECOND : 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1.1, 0.95", "2, 0.85", "5, 0.5"})
+  void theExcessIsRefusedAndTheRestIsPrompt(double load, double served) {
+    offer(load);
+    assertTrue(answers.getMax() < 40 * MILLI, answers.toString());
+    assertTrue(answers.getCount() > served * (END - SETTLED) / COST, answers.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, 400, 900})
+  void aPauseRefusesNobody(int millis) {
+    pauseNanos = millis * MILLI;
+    offer(0.85);
+    assertEquals(0, refused);
+  }
+
+  @Test
+  void aStepOfTheProxysClockRefusesNobodyBelowThePeak() {
+    stepTheClockBackAt(START + SECOND);
+    offer(0.85);
+    assertEquals(0, refused);
+  }
+
+  @Test
+  void aStepDuringAnOverloadIsSoonForgotten() {
+    stepTheClockBackAt(START + SECOND);
+    offer(2);
+    assertTrue(answers.getCount() > 0.85 * (END - SETTLED) / COST, answers.toString());
+    assertTrue(refusedOnceSettled > 0);
+  }
+
+  @Test
+  void aClockThatIsSlowRefusesNobody() {
+    clock = nanos -> nanos / 200 * 199;
+    offer(0.85);
+    assertEquals(0, refused);
+  }
+}
