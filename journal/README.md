@@ -135,6 +135,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 |---|---|
 | [Refusing a request that was let in](late-refusals.md) | Every wait counts, and a request that cannot end in time gets 429. |
 | [Overload that waits in the client](full-pools.md) | A short queue is shed too if its clients have no connection to spare. |
+| [Early refusals](early-refusals.md) | A query is refused before it is decoded, and a proxy's queue counts. |
 | [When to shed](shedding.md) | A queue is shed only if it does not drain, and waiting for a snapshot is no backlog. |
 | [A pace for admitted work](pace.md) | A request that was let in goes first while it is behind the pace that ends it in time. |
 | [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |

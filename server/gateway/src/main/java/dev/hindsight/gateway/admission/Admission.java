@@ -131,8 +131,7 @@ public final class Admission {
     return Time.nanos() - strainedNanos < STRAINED_NANOS;
   }
 
-  void strained() {
-    long now = Time.nanos();
+  void strained(long now) {
     // Seldom, since all loops read it.
     if (now - strainedNanos > STRAINED_NANOS / 20) {
       strainedNanos = now;

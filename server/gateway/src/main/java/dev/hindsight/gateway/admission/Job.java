@@ -33,6 +33,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   private final Waits waits = new Waits(this::queuedNanos);
   private final LoopResources resources;
   private final ClientQueues clientQueues;
+  private final Door door;
   private final QueryRuns runs;
 
   /** Null until it has entered, and once it has ended. */
@@ -57,6 +58,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     resources = admission.on(loop);
     clientQueues = resources.seat(key, name);
     clientQueues.client().limitTo(cores);
+    door = new Door(admission, resources, clientQueues);
     runs = new QueryRuns(this, resources, clientQueues.client(), waits);
   }
 
@@ -85,8 +87,10 @@ public abstract class Job implements Congestion, AutoCloseable {
     return Long.MAX_VALUE;
   }
 
-  /** Hears of a refusal at the door, and may hold it back for at most so long. */
-  protected void refusedAtOnce(Supplier<Long> holdNanos) {}
+  /** Tells the door that it has refused the request, and may hold the refusal back. */
+  protected void refusedAtOnce(Kind as, Door by) {
+    var _ = by.refused(false, ageNanos(), Time.nanos());
+  }
 
   /** Refuses a request now if it is sure to be refused, so that it need not be read or decoded. */
   public final void screen(Kind of) {
@@ -96,7 +100,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   /** Refuses a query that has waited in an overloaded proxy since a time of that proxy's clock. */
   protected final void screenWaitIn(Object proxy, long startNanos) {
     if (resources.shedsFrom(proxy, startNanos, Time.nanos()) && isRefusable()) {
-      admission.strained();
+      admission.strained(Time.nanos());
       throw admission.snapshots().explain(resources.cpu.refusal);
     }
   }
@@ -129,26 +133,24 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   private void judge(Kind of, long leftNanos) {
     long now = Time.nanos();
-    try {
-      resources.cpu.overload.connectionWasIdle(idleNanos());
-      Refusal objection =
-          resources.objection(
-              shareOf(of), admission.snapshots().nanos(), ageNanos(), leftNanos, now);
-      if (objection != null) {
-        throw objection;
-      }
-      if (of == Kind.WRITE && isRefusable()) {
-        resources.judgeSlow(clientQueues.writes(), leftNanos, now);
-        resources.commits.screen(clientQueues.client(), leftNanos);
-      }
-    } catch (Refusal refusal) {
-      // A client that has met its own limit says nothing of the gateway.
-      if (cores() == Double.POSITIVE_INFINITY) {
-        admission.strained();
-        RunQueue.of(resources.loop).listenOften();
-      }
-      refusedAtOnce(() -> resources.spacing.holdNanos(now));
+    long ageNanos = ageNanos();
+    Refusal refusal = door.objection(shareOf(of), idleNanos(), ageNanos, leftNanos, now);
+    if (refusal == null && of == Kind.WRITE && isRefusable()) {
+      refusal = objectionToWrite(leftNanos, now);
+    }
+    if (refusal != null) {
+      refusedAtOnce(of, door);
       throw admission.snapshots().explain(refusal);
+    }
+  }
+
+  private @Nullable Refusal objectionToWrite(long leftNanos, long now) {
+    try {
+      resources.judgeSlow(clientQueues.writes(), leftNanos, now);
+      resources.commits.screen(clientQueues.client(), leftNanos);
+      return null;
+    } catch (Refusal refusal) {
+      return refusal;
     }
   }
 
@@ -440,9 +442,11 @@ public abstract class Job implements Congestion, AutoCloseable {
       stores.close();
     }
     if (kind != null) {
-      long now = Time.nanos();
       resources.count(kind, false, -1);
-      resources.spacing.served(now);
+      if (resources.spacing.isMeasuring(Time.nanos())) {
+        long elsewhereNanos = Fiber.chargedNanos() - Fiber.usedNanos();
+        resources.spacing.served(Fiber.computingNanos() - elsewhereNanos);
+      }
       kind = null;
     }
   }

@@ -35,7 +35,7 @@ final class LoopResources {
       new LoadShedder("requests", "the ledger is too far behind", WAIT_SHARE, true);
   private final LoadShedder slow = new LoadShedder("slow requests", WAIT_SHARE, true);
   final LoadShedder lag = new LoadShedder("writes to the same store", LAG_SHARE, false);
-  final RefusalSpacing spacing = new RefusalSpacing(Time.nanos());
+  final RefusalSpacing spacing = new RefusalSpacing(Time.nanos(), Time::cpuNanos);
   final Permits heavy;
   final Permits commits;
 

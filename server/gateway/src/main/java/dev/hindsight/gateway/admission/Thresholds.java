@@ -97,6 +97,15 @@ public final class Thresholds {
   /** A gateway counts as strained for so long after it has refused a light request. */
   static final long STRAINED_NANOS = 2 * SECOND;
 
+  /**
+   * The most of a loop's time for refusing clients that ask again at once. Five times the peak
+   * needs less, and a client whose refusals were held back would run out of connections.
+   */
+  static final double REFUSAL_SHARE = 0.6;
+
+  /** So many are never held back on a loop, however dear they seem. */
+  static final int LEAST_REFUSALS_PER_SECOND = 5000;
+
   // A queue in a proxy
 
   /** Under overload, a query that has waited there for longer is refused. */

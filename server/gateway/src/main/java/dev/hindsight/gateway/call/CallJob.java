@@ -7,11 +7,11 @@ import dev.hindsight.core.RequestMemory;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.AdmissionPolicy;
+import dev.hindsight.gateway.admission.Door;
 import dev.hindsight.gateway.admission.Forecast;
 import dev.hindsight.gateway.admission.Job;
 import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.admission.Permits.Permit;
-import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.CompletableFuture;
@@ -126,18 +126,19 @@ public final class CallJob extends Job {
   }
 
   @Override
-  protected void refusedAtOnce(Supplier<Long> holdNanos) {
-    if (exchange.nanosSinceRefusal() < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS)) {
-      long nanos = Math.min(holdNanos.get(), Thresholds.REFUSABLE_NANOS - exchange.ageNanos());
-      if (nanos > 0) {
-        // A refusal must not wait behind the work that caused it.
-        var _ =
-            Fiber.promptly(
-                () -> {
-                  Fiber.sleepNanos(nanos);
-                  return true;
-                });
-      }
+  protected void refusedAtOnce(Admission.Kind as, Door by) {
+    if (as == Admission.Kind.LIGHT) {
+      exchange.refusedBy(by);
+    }
+    long holdNanos = by.refused(exchange.ignoresRetryAfter(), ageNanos(), Time.nanos());
+    if (holdNanos > 0) {
+      // A refusal must not wait behind the work that caused it.
+      var _ =
+          Fiber.promptly(
+              () -> {
+                Fiber.sleepNanos(holdNanos);
+                return true;
+              });
     }
   }
 

@@ -6,6 +6,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -20,6 +21,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +62,7 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   final Channel channel;
   final ConnectionTimer timer;
+  final RecentRefusals refusals;
   long refusedNanos = Time.nanos() - TimeUnit.DAYS.toNanos(1);
   long answeredNanos = refusedNanos;
 
@@ -95,8 +99,10 @@ final class ClientConnection extends ChannelDuplexHandler {
       LoopLag lag,
       LoopLag listenerLag,
       Flushes flushes,
+      RecentRefusals refusals,
       Consumer<Exchange> handler) {
     this.flushes = flushes;
+    this.refusals = refusals;
     this.lag = lag;
     unacceptedNanos = listenerLag.nanos(Time.nanos());
     this.channel = channel;
@@ -140,6 +146,65 @@ final class ClientConnection extends ChannelDuplexHandler {
       pipelinedBytes += ConnectionMemory.bytesOf(message);
       adjustReading();
     }
+  }
+
+  InetAddress peer() {
+    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
+  }
+
+  boolean ignoresRetryAfter(long now) {
+    return now - refusedNanos < TimeUnit.SECONDS.toNanos(Exchange.RETRY_AFTER_SECONDS);
+  }
+
+  /**
+   * Refuses a whole request by a {@linkplain RecentRefusals precedent}, and says whether it did.
+   */
+  boolean refusesEarly(RequestHead request, ByteBuf body) {
+    if (refusals.isEmpty() || !isIdle()) {
+      return false;
+    }
+    long now = Time.nanos();
+    long ageNanos = Math.max(unacceptedNanos, lag.nanos(now));
+    RecentRefusals.Precedent known = refusals.of(request, body, peer(), now);
+    if (known == null
+        || !known.door().refusesAgain(known.refusal(), now - answeredNanos, ageNanos, now)) {
+      return false;
+    }
+    known.count().run();
+    quietMinutes = 0;
+    unacceptedNanos = 0;
+    var _ = memory.decoded(request);
+    long holdNanos = known.door().refused(ignoresRetryAfter(now), ageNanos, now);
+    if (holdNanos > 0) {
+      unread = true;
+      channel.eventLoop().schedule(() -> endHold(known), holdNanos, TimeUnit.NANOSECONDS);
+    } else {
+      sendRefusal(known, now);
+    }
+    return true;
+  }
+
+  private boolean isIdle() {
+    return current == null
+        && pipelined.isEmpty()
+        && !unread
+        && !closing
+        && !isDraining()
+        && unsentBytes() == 0;
+  }
+
+  private void endHold(RecentRefusals.Precedent known) {
+    unread = false;
+    sendRefusal(known, Time.nanos());
+    takePipelined();
+  }
+
+  private void sendRefusal(RecentRefusals.Precedent known, long now) {
+    byte[] bytes = known.response();
+    channel.writeAndFlush(
+        channel.alloc().ioBuffer(bytes.length).writeBytes(bytes), channel.voidPromise());
+    refusedNanos = now;
+    answeredNanos = now;
   }
 
   private boolean canTake() {

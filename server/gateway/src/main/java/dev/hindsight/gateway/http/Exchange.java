@@ -8,6 +8,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.RequestMemory;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.AdmissionPolicy;
+import dev.hindsight.gateway.admission.Door;
 import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.wire.Fiber;
@@ -17,7 +18,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.ssl.SslHandler;
 import java.io.InputStream;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -73,6 +73,8 @@ public final class Exchange {
   private boolean forwardedSecurely;
   private @Nullable String caller;
   private @Nullable Map<String, Object> notes;
+  private @Nullable Door refusedBy;
+  private Runnable countRepeat = () -> {};
   private Path scratch = TEMPORARY;
   private Supplier<@Nullable HindsightException> review = () -> null;
 
@@ -186,12 +188,12 @@ public final class Exchange {
   }
 
   public InetAddress peer() {
-    return ((InetSocketAddress) connection.channel.remoteAddress()).getAddress();
+    return connection.peer();
   }
 
   /** When a trusted proxy says that it received the request, by its own clock. */
   public OptionalLong proxyStartNanos() {
-    String start = forwardedClient == null ? null : header(RequestStart.HEADER);
+    String start = forwardedClient == null ? null : request.start();
     return start == null ? OptionalLong.empty() : RequestStart.nanosOf(start);
   }
 
@@ -241,9 +243,34 @@ public final class Exchange {
     return arrivalNanos - connection.answeredNanos;
   }
 
-  /** How long ago this connection was last told to retry later. */
-  public long nanosSinceRefusal() {
-    return Time.nanos() - connection.refusedNanos;
+  /** Whether its connection was told to retry later, and did not wait. */
+  public boolean ignoresRetryAfter() {
+    return connection.ignoresRetryAfter(arrivalNanos);
+  }
+
+  /** Notes that it is a query which a door has refused. */
+  public void refusedBy(Door door) {
+    refusedBy = door;
+  }
+
+  /** Names what counts each query that is {@linkplain RecentRefusals refused by its precedent}. */
+  public void countRepeatsWith(Runnable count) {
+    countRepeat = count;
+  }
+
+  private void setPrecedent() {
+    if (refusedBy != null
+        && failed != null
+        && failed.code() == ErrorCode.OVERLOADED
+        && outcome == null
+        && !connection.isClosing()
+        && !method().equals("HEAD")) {
+      byte[] body = Problem.of(failed, null);
+      connection.refusals.add(
+          new RecentRefusals.Precedent(
+              request, peer(), refusedBy, failed, response.bytesOf(429, body), countRepeat),
+          Time.nanos());
+    }
   }
 
   public Response response() {
@@ -501,6 +528,7 @@ public final class Exchange {
   }
 
   void release() {
+    setPrecedent();
     connection.timer.clear();
     if (connection.isClosing()) {
       connection.timer.disarmIfClear();

@@ -78,6 +78,8 @@ public final class HttpServer implements AutoCloseable {
     loops.forEach(loop -> handshakes.put(loop, new Handshakes(loop, Time::nanos)));
     Map<EventExecutor, KnownHeads> heads = new HashMap<>();
     loops.forEach(loop -> heads.put(loop, new KnownHeads()));
+    Map<EventExecutor, RecentRefusals> refusals = new HashMap<>();
+    loops.forEach(loop -> refusals.put(loop, new RecentRefusals()));
     Map<EventExecutor, Flushes> flushes = new HashMap<>();
     loops.forEach(loop -> flushes.put(loop, new Flushes((EventLoop) loop)));
     loops.forEach(loop -> lags.put(loop, new LoopLag(loop)));
@@ -117,19 +119,22 @@ public final class HttpServer implements AutoCloseable {
                               balancers.screened(secure.newHandler(channel.alloc()), channel));
                     }
                     ConnectionMemory memory = new ConnectionMemory(channel, secure != null);
+                    ClientConnection connection =
+                        new ClientConnection(
+                            channel,
+                            memory,
+                            lagOf(channel),
+                            lagOf(channel.parent()),
+                            requireNonNull(flushes.get(channel.eventLoop())),
+                            requireNonNull(refusals.get(channel.eventLoop())),
+                            noting);
+                    KnownHeads known = requireNonNull(heads.get(channel.eventLoop()));
                     channel
                         .pipeline()
                         .addLast(
                             memory,
-                            new RequestDecoder(
-                                limits, requireNonNull(heads.get(channel.eventLoop()))),
-                            new ClientConnection(
-                                channel,
-                                memory,
-                                lagOf(channel),
-                                lagOf(channel.parent()),
-                                requireNonNull(flushes.get(channel.eventLoop())),
-                                noting));
+                            new RequestDecoder(limits, known, connection::refusesEarly),
+                            connection);
                   }
                 })
             .bind(address)

@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
+import java.util.function.BiPredicate;
 
 /**
  * Turns a connection's bytes into a {@link RequestHead} and some {@link HttpContent} for each
@@ -22,21 +23,30 @@ import java.util.List;
 final class RequestDecoder extends HttpRequestDecoder {
   private final KnownHeads known;
 
+  /** Refuses a whole request with a known head, if it can, and says whether it did. */
+  private final BiPredicate<RequestHead, ByteBuf> refusesEarly;
+
   /** Whether Netty has been given nothing since the end of a request. */
   private boolean isBetweenRequests = true;
 
   /** Whether the next head is the one that {@link #known} has just failed to recall. */
   private boolean isLearning;
 
-  RequestDecoder(HttpDecoderConfig limits, KnownHeads known) {
+  RequestDecoder(
+      HttpDecoderConfig limits, KnownHeads known, BiPredicate<RequestHead, ByteBuf> refusesEarly) {
     super(limits);
     this.known = known;
+    this.refusesEarly = refusesEarly;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
     if (isBetweenRequests && message instanceof ByteBuf bytes) {
       RequestHead head = known.recall(bytes);
+      if (head != null && refusesEarly.test(head, bytes)) {
+        bytes.release();
+        return;
+      }
       if (head != null) {
         context.fireChannelRead(head);
         context.fireChannelRead(new DefaultLastHttpContent(bytes, EmptyHttpHeaders.INSTANCE));

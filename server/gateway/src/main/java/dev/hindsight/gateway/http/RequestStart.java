@@ -1,14 +1,11 @@
 package dev.hindsight.gateway.http;
 
-import io.netty.util.AsciiString;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The header in which a proxy says when it received a request. */
 final class RequestStart {
-  static final AsciiString HEADER = AsciiString.cached("x-request-start");
-
   private static final Pattern TIME = Pattern.compile("(?:t=)?([1-9]\\d{9,18}(?:\\.\\d{1,9})?)");
 
   /** In nanoseconds since 1970, any time of this century is above this. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.RequestMemory;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
@@ -224,6 +225,11 @@ public final class Response {
     } else {
       channel.writeAndFlush(last, channel.voidPromise());
     }
+  }
+
+  /** The bytes of a response that has been sent whole, with this status and body. */
+  byte[] bytesOf(int status, byte[] body) {
+    return ByteBufUtil.getBytes(Unpooled.wrappedBuffer(headers.encode(status), body));
   }
 
   /** Whether it is written, and its connection is to flush it once the handler has returned. */

@@ -13,6 +13,7 @@ import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.wire.Fiber;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Gauge;
@@ -84,7 +85,9 @@ public final class Metrics {
     if (failure == null) {
       durationsByRoute.get(route.ordinal()).observe((Time.nanos() - exchange.arrivalNanos()) / 1e9);
     } else {
-      failures.labelValues(route.label(), failure.name()).inc();
+      CounterDataPoint counter = failures.labelValues(route.label(), failure.name());
+      counter.inc();
+      exchange.countRepeatsWith(counter::inc);
     }
   }
 

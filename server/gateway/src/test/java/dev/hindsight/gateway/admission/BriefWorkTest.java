@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Refusal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -362,15 +364,49 @@ class BriefWorkTest extends Simulation {
 
   @Test
   void refusalsAreSpacedOnlyWhenTheyFlood() {
-    RefusalSpacing spacing = new RefusalSpacing(now);
+    RefusalSpacing spacing = new RefusalSpacing(now, () -> now);
     for (int i = 0; i < 4000; i++) {
       now += SECOND / 4000;
-      assertEquals(0, spacing.holdNanos(now));
+      assertEquals(0, spacing.holdNanos(true, now));
     }
     long last = 0;
     for (int i = 0; i < 20_000; i++) {
-      last = spacing.holdNanos(now);
+      last = spacing.holdNanos(true, now);
     }
     assertEquals(750, last / MILLI);
+  }
+
+  /** A busy loop serves with 45% of its time, and refuses twenty for each that it serves. */
+  @Test
+  void refusalsThatLeaveTheLoopItsShareAreNotSpacedHoweverManyTheyAre() {
+    RefusalSpacing spacing = new RefusalSpacing(now, () -> now);
+    while (now < 5 * SECOND) {
+      now += 180_000;
+      spacing.served(180_000);
+      for (int i = 0; i < 20; i++) {
+        now += 11_000;
+        assertEquals(0, spacing.holdNanos(true, now));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5, 15, 60})
+  void clientsThatAskAgainAtOnceGetOnlyTheirShareOfTheLoop(long refusalMicros) {
+    RefusalSpacing spacing = new RefusalSpacing(now, () -> now);
+    PriorityQueue<Long> asking = new PriorityQueue<>(Collections.nCopies(3000, 0L));
+    long servedNanos = 0;
+    while (now < 10 * SECOND) {
+      if (asking.element() <= now) {
+        asking.remove();
+        now += 1000 * refusalMicros;
+        asking.add(now + spacing.holdNanos(true, now));
+      } else {
+        now += costNanos;
+        spacing.served(costNanos);
+        servedNanos += now > 5 * SECOND ? costNanos : 0;
+      }
+    }
+    assertEquals(1 - Thresholds.REFUSAL_SHARE, (double) servedNanos / (5 * SECOND), 0.05);
   }
 }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 
@@ -43,6 +44,7 @@ abstract class OnOneCall {
   final TestServer server = new TestServer(this::handle);
   final Admission admission =
       new Admission(server.loops(), _ -> CompletableFuture.completedFuture(false));
+  final AtomicInteger handled = new AtomicInteger();
   private final Backend backend;
   volatile Function<Call, Object> steps = _ -> "";
   volatile Admission.Kind kind = Admission.Kind.LIGHT;
@@ -107,6 +109,7 @@ abstract class OnOneCall {
   }
 
   private void handle(Exchange exchange) {
+    handled.incrementAndGet();
     try (Call call = new Call(backend, exchange)) {
       if (kind == Admission.Kind.LOAD) {
         call.enterLoad(0, "", Call.USUAL_TIMEOUT_MILLIS, CompletableFuture::new);

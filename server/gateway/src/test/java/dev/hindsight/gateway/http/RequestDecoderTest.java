@@ -42,7 +42,8 @@ class RequestDecoderTest {
   }
 
   private static List<Object> decode(KnownHeads known, List<String> reads) {
-    var channel = new EmbeddedChannel(new RequestDecoder(new HttpDecoderConfig(), known));
+    var channel =
+        new EmbeddedChannel(new RequestDecoder(new HttpDecoderConfig(), known, (_, _) -> false));
     reads.forEach(read -> channel.writeInbound(Unpooled.copiedBuffer(read, ISO_8859_1)));
     return new ArrayList<>(channel.inboundMessages());
   }

@@ -1,0 +1,49 @@
+# Early refusals, and a proxy's queue
+
+**Decided:** a query whose twin was just refused is judged before it is decoded. Held refusals are capped by their share of the loop's time. A trusted proxy's `X-Request-Start` shows a queue in front of the gateway.
+
+## The problem
+
+At five times the peak, refusals took seconds. One loop could not even refuse 25,000 queries a second: it managed 14,000 to 16,000, and the rest piled up in the client.
+
+A profile had a refusal at 40 µs, of which the kernel had about 14. The rest was flat: the decoder, the exchange, a fiber, the router, the caller, an exception, the headers, and a second turn of the fiber after its hold. A query took 170 µs.
+
+[Twice before](shedding.md#five-times-the-peak) I judged a second path to gain a fifth or less, and did not build it. That was wrong. Each of those parts is small, but together they were over half.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Return the refusal, and do not throw it | Drafted. The exception is one small part of many. |
+| Refuse as the client that last used the connection | Behind a balancer, one connection carries many clients. |
+| **Refuse by precedent: the same known head, address and path** | Chosen. The head holds the token, the origin and `X-Forwarded-For`, so it is the same client and the same response. A precedent lasts 0.1 s. |
+| Allow seven held refusals for each answer, as before | Five times the peak needs more once under 62% is served, and the rest then waits in the client. |
+| **Allow refusals 60% of the loop** | Chosen. It follows what a refusal costs on that machine, with TLS or without. |
+| Refuse whatever `X-Request-Start` shows to be 50 ms old | A clock that is wrong, or one pause, would refuse everything. |
+| **Refuse once that wait has grown for 0.3 s** | Chosen. It is measured against the proxy's quickest request, so no clock need be right. |
+
+## Figures
+
+One loop on one core, which also held replicas, at 3 million edges. A C client replayed the stand-in's queries without checking answers. The host was busy, and these are single runs. The peak was about 5,900 a second.
+
+| Offered a second, and how | | Served | Refused | Refusals' p99, ms |
+|---|---|---:|---:|---:|
+| 25,000 over 3,400 connections | Before, twice | 2,460, 2,210 | 16,400, 13,800 | 2,300, 4,800 |
+| 25,000, on a loop that was still warming | After | 1,990 | 23,100 | 81 |
+| 28,000 | After | 3,150 | 24,800 | 36 |
+| 11,000 | After | 5,460 | 5,520 | 16 |
+| 3,000 clients that ask again at once | After | 2,010 | 27,700 | 146 |
+| 8,000 over 16 connections | No header | 5,390, with a p50 of 2.6 s and rising | 0 | |
+| | With the header | 4,460, with a p50 of 21 ms | 3,570 | 40 |
+
+The early path and the new cap were measured only together. A refusal now takes 18 µs, of which `send` has 9 and `recv` 2.
+
+## What is left
+
+- At five times the peak, refusals take 45% of the loop, and most of that is the kernel's.
+- Refusals for a proxy's queue take the usual path, and so cost twice as much.
+- Clients that ask again at once leave only a third of the peak. A lower cap would leave more, but would hold back an honest surge, which a gateway cannot tell from them.
+
+## One policy
+
+The rules that weigh a forecast against a request's time stood in four classes, and their limits in ten. They are now `AdmissionPolicy` and `Thresholds`, with no change of behaviour. The three estimates of delay stay apart: one follows a store's lag, one the median commit, and one probes the ledger, and they share no logic. The scheduler's own limits stay in `wire`, since replicas use them too.
