@@ -88,12 +88,16 @@ public final class Fiber extends Continuation {
   private @Nullable Lateness lateIn;
   private @Nullable LateWork lateFor;
 
+  /** Whether it runs a {@link Computation}, or waits for its guest to. */
+  boolean isComputing;
+
   private boolean isLong;
   private boolean isHastened;
   private boolean isPrompt;
   private boolean isBorrowed;
   private boolean isComingBack;
   private boolean isGivingWay;
+  private boolean isSliceOver;
   private boolean isCancelled;
   private boolean hasWaited;
   private long wokenNanos;
@@ -269,6 +273,21 @@ public final class Fiber extends Continuation {
     }
   }
 
+  /** What decides a fiber's turns, for another that carries on its work. */
+  record Standing(long chargedNanos, boolean isLong, boolean isHastened, Pace pace) {}
+
+  Standing standing() {
+    return new Standing(computingNanos(), isLong, isHastened, pace);
+  }
+
+  /** Counts the time that the other has added as its own. Their client has been charged with it. */
+  void goOnFrom(Standing other) {
+    elsewhereNanos += Math.max(0, other.chargedNanos - computingNanos());
+    isLong = other.isLong;
+    isHastened = other.isHastened;
+    pace = other.pace;
+  }
+
   /** Waits for its turn, unless the loop has time to spare. */
   public static void queueUp() {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber
@@ -395,6 +414,7 @@ public final class Fiber extends Continuation {
       long now = Time.nanos();
       if (now - fiber.wokenNanos > RunQueue.of(fiber.loop).sliceNanos(fiber.level(), now)) {
         fiber.isLong |= fiber.usedNanos > LONG_NANOS;
+        fiber.isSliceOver = true;
         fiber.giveWay();
       }
     }
@@ -522,6 +542,7 @@ public final class Fiber extends Continuation {
     long coreBefore = usedNanos > METERED_NANOS || queue.light().isCold() ? Time.cpuNanos() : -1;
     leaveBacklog();
     wokenNanos = fromNanos;
+    boolean wasComputing = isComputing;
     run();
     if (hasWaited && isDone()) {
       queue.unfinished.remove(this);
@@ -541,7 +562,10 @@ public final class Fiber extends Continuation {
     if (coreBefore >= 0) {
       queue.metered(nanos, now - fromNanos);
     }
-    queue.ran(line, level, isBorrowed, fromNanos, now);
+    if (isSliceOver && level < RunQueue.SLOW) {
+      queue.usedWholeSlice(now - fromNanos);
+    }
+    queue.ran(line, level, isBorrowed || wasComputing || isComputing, fromNanos, now);
     countIfLate(queue, now);
     if (isDone()) {
       share.ended(queuedNanos, now);
@@ -555,6 +579,7 @@ public final class Fiber extends Continuation {
       queue.backlogOf(this).addAway(this, now);
     }
     isGivingWay = false;
+    isSliceOver = false;
     isComingBack = false;
   }
 }

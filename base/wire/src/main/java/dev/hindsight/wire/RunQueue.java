@@ -13,6 +13,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -32,7 +33,8 @@ import java.util.stream.Stream;
  * turn. So once light fibers have waited for long, a turn lasts as long as the gap before it.
  *
  * <p>Light queries also need cores in the kernel and in other processes. So on a machine that has
- * none idle, long fibers rest, the more so the busier the loop is with light ones.
+ * none idle, long fibers rest, the more so the busier the loop is with light ones. A step that only
+ * ends because its slice is over asks nothing of others, so it does not count for that.
  *
  * <p>On a starved loop the lower levels get next to nothing, and a request that was let in must
  * still end in time. So a fiber that is behind its {@link Pace} leaves them for a line that has as
@@ -100,6 +102,9 @@ public final class RunQueue {
   /** The fibers that have begun, and not ended. */
   final Set<Fiber> unfinished = new HashSet<>();
 
+  /** The {@link Computation}s that run here, or are about to. For any thread. */
+  final AtomicInteger computations = new AtomicInteger();
+
   private final Map<Integer, ClientShare> guests = new HashMap<>();
   private final EventExecutor loop;
   private final LongPredicate contended;
@@ -133,6 +138,11 @@ public final class RunQueue {
   private long lightNanos;
   private long lightRanNanos = ranUntilNanos - WINDOW_NANOS;
   private double lightLoad;
+
+  /** The part of the light work whose steps end in a wait or an answer. */
+  private double requestLoad;
+
+  private long wholeSliceNanos;
   private long judgedNanos = lightRanNanos;
   private double longShare = 1;
   private double coreShare = 1;
@@ -167,7 +177,16 @@ public final class RunQueue {
   /** Whether a loop has lately had next to nothing of its own to do. Any thread may ask. */
   static boolean isIdle(EventExecutor loop, long now) {
     RunQueue queue = ALL.get(loop);
-    return queue == null || now - queue.busyUntilNanos >= 0;
+    return queue == null || (now - queue.busyUntilNanos >= 0 && queue.computations.get() == 0);
+  }
+
+  /** Counts a {@link Computation} on a loop if that is idle, and says whether. For any thread. */
+  static boolean takeIfIdle(EventExecutor loop, long now) {
+    RunQueue queue = ALL.get(loop);
+    if (queue == null) {
+      loop.execute(() -> of(loop)); // For the next one.
+    }
+    return queue != null && isIdle(loop, now) && queue.computations.compareAndSet(0, 1);
   }
 
   static int levelOf(long usedNanos) {
@@ -331,8 +350,17 @@ public final class RunQueue {
     return turns.get(level);
   }
 
-  /** Hears of a step, in its turn or out of it, by a fiber of some level in some line. */
-  void ran(int line, int level, boolean borrowed, long fromNanos, long untilNanos) {
+  /** Hears that the light step which {@link #ran} is about to hear of did nothing but compute. */
+  void usedWholeSlice(long nanos) {
+    wholeSliceNanos += nanos;
+  }
+
+  /**
+   * Hears of a step, in its turn or out of it, by a fiber of some level in some line.
+   *
+   * @param leavesIdle whether the loop is to count as {@linkplain #isIdle idle} once it has ended
+   */
+  void ran(int line, int level, boolean leavesIdle, long fromNanos, long untilNanos) {
     long nanos = untilNanos - fromNanos;
     spentNanos = (fromNanos - ranUntilNanos > GAP_NANOS ? 0 : spentNanos) + nanos;
     ranUntilNanos = untilNanos;
@@ -348,7 +376,7 @@ public final class RunQueue {
     } else if (line == LONG) {
       rest(nanos, fromNanos);
     }
-    if (level >= SLOW && !borrowed) {
+    if (level >= SLOW && !leavesIdle) {
       busyUntilNanos = untilNanos + TURN_NANOS;
     }
     if (untilNanos - windowNanos > WINDOW_NANOS) {
@@ -360,9 +388,12 @@ public final class RunQueue {
     double windows = (double) (now - windowNanos) / WINDOW_NANOS;
     double load = (double) lightNanos / (double) (now - windowNanos);
     lightLoad += (load - lightLoad) * Math.min(1, windows / 3);
+    double ofRequests = (double) (lightNanos - wholeSliceNanos) / (double) (now - windowNanos);
+    requestLoad += (ofRequests - requestLoad) * Math.min(1, windows / 3);
     windowNanos = now;
     lightNanos = 0;
-    if (lightLoad > MOST_IDLE_LOAD) {
+    wholeSliceNanos = 0;
+    if (requestLoad > MOST_IDLE_LOAD) {
       busyUntilNanos = now + 2 * WINDOW_NANOS;
     }
   }
@@ -385,7 +416,7 @@ public final class RunQueue {
       }
       longShare =
           hasLightWork(now) && contended.test(now)
-              ? Math.max(LEAST_LONG_SHARE, 1 - HEADROOM * lightLoad)
+              ? Math.max(LEAST_LONG_SHARE, 1 - HEADROOM * requestLoad)
               : 1;
     }
   }

@@ -183,6 +183,21 @@ class RunQueueTest {
   }
 
   @Test
+  void longFibersDoNotRestForTheFirstSlicesOfOtherComputations() {
+    Callable<Double> share =
+        () -> {
+          RunQueue queue = RunQueue.start(own, _ -> true);
+          long now = Time.nanos();
+          for (int step = 0; step < 2000; step++, now += MILLI) {
+            queue.usedWholeSlice(MILLI / 5);
+            queue.ran(1, 1, false, now, now + MILLI / 5);
+          }
+          return queue.longShare(now);
+        };
+    assertEquals(0.8, own.submit(share).syncUninterruptibly().getNow(), 0.01);
+  }
+
+  @Test
   void aRestingFiberGoesOnThoughNothingElseWakesItsLoop() throws Exception {
     Runnable crowd =
         () -> {

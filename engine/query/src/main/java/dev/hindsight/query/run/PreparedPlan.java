@@ -27,17 +27,12 @@ public final class PreparedPlan {
   private static final int MAX_VARIANTS = 8;
 
   /** The operators for one set of sources. */
-  record Compiled(Sources sources, PlanBuilder.Built built, Operator operator, Served served) {
-    Compiled(Sources sources, PlanBuilder.Built built, Operator operator) {
-      this(
-          sources,
-          built,
-          operator,
-          sources.isAllLocal() && !built.asksStores()
-              ? Served.COPY
-              : built.readsCopy() ? Served.MIXED : Served.STORES);
-    }
-  }
+  record Compiled(
+      Sources sources,
+      PlanBuilder.Built built,
+      Operator operator,
+      Served served,
+      LocalWork localWork) {}
 
   /** What was compiled, and the latest state that it is known to fit. */
   private record Variant(
@@ -156,7 +151,16 @@ public final class PreparedPlan {
     PlanBuilder.Built built =
         PlanBuilder.build(
             blocks, choices, sources, mode, counting, new GatewayLeaves(sources.catalog()));
-    return new Compiled(sources, built, Operators.compile(built.plan()));
+    Served served =
+        sources.isAllLocal() && !built.asksStores()
+            ? Served.COPY
+            : built.readsCopy() ? Served.MIXED : Served.STORES;
+    return new Compiled(
+        sources,
+        built,
+        Operators.compile(built.plan()),
+        served,
+        new LocalWork(served == Served.COPY && !blocks.callsService(), choices.costMicros()));
   }
 
   /** All that the operators take from a summary is about the predicates of their patterns. */

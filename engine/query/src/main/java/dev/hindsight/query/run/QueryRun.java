@@ -21,6 +21,7 @@ import dev.hindsight.query.plan.Work;
 import dev.hindsight.query.prune.Colocations;
 import dev.hindsight.query.prune.SharedSubjects;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.wire.Computation;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,6 +57,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   /** Work that a stall made it do twice is not the plan's fault, and must not blow its budget. */
   private static final double DETOUR_ALLOWANCE = 2;
 
+  /** A run on another loop interrupts its own this often, to tell admission how it is doing. */
+  private static final long NANOS_BETWEEN_REPORTS = 8_000_000;
+
   /** Ends a run early. */
   private static final class Left extends RuntimeException {
     /** Whether another run has given the whole answer. */
@@ -83,6 +87,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private final List<ShardCall> unsent = new ArrayList<>();
   private Work ofDetours = Work.NONE;
   private double limitMicros;
+  private Computation computation = Computation.AT_HOME;
+  private long reportedNanos;
 
   private int openCalls;
   private long pageBytes;
@@ -141,16 +147,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     sources = plan.sources();
     query.deadline().check();
     try {
-      plan.operator()
-          .run(
-              this,
-              Batch.unit(plan.built().slots()),
-              batch -> {
-                resultRows += batch.size();
-                sink.rows(batch.columns(outputs), batch.size(), this);
-                spend((long) batch.size() * outputs.length);
-                return true;
-              });
+      if (plan.localWork().isLong()) {
+        Computation.run(placed -> compute(placed, plan, outputs));
+      } else {
+        compute(Computation.AT_HOME, plan, outputs);
+      }
       plan.built().shortcuts().forEach(this::took);
       sink.took(shortcuts());
       return stats(true);
@@ -159,7 +160,28 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     } catch (HindsightException failure) {
       budget.failed().accept(stats(false));
       throw failure;
+    } finally {
+      plan.localWork().ran(this);
     }
+  }
+
+  private boolean compute(Computation placed, PreparedPlan.Compiled plan, int[] outputs) {
+    computation = placed;
+    reportedNanos = Fiber.chargedNanos();
+    return plan.operator()
+        .run(
+            this,
+            Batch.unit(plan.built().slots()),
+            batch -> {
+              resultRows += batch.size();
+              placed.atHome(
+                  () -> {
+                    sink.rows(batch.columns(outputs), batch.size(), this);
+                    return true;
+                  });
+              spend((long) batch.size() * outputs.length);
+              return true;
+            });
   }
 
   /** The most rows to ask for at a time. Some of the work on a page holds the loop throughout. */
@@ -189,7 +211,14 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   protected void breathe() {
     checkLimits();
     sendRound();
-    worked(0);
+    if (!computation.isAway()) {
+      worked(0);
+    } else if (Fiber.chargedNanos() - reportedNanos > NANOS_BETWEEN_REPORTS) {
+      reportedNanos = Fiber.chargedNanos();
+      if (computation.atHome(() -> query.congestion().worked(0))) {
+        disturbed();
+      }
+    }
     Fiber.maybeYield();
   }
 
@@ -434,9 +463,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     if (limitMicros < Double.POSITIVE_INFINITY
         && work().micros()
             > Math.min(budget.mostMicros(), limitMicros * (detoured ? DETOUR_ALLOWANCE : 1))) {
-      limitMicros = budget.overrun().applyAsDouble(stats(false));
+      limitMicros = computation.atHome(() -> budget.overrun().applyAsDouble(stats(false)));
       if (limitMicros <= work().micros()) {
-        if (sink.reset()) {
+        if (computation.atHome(sink::reset)) {
           throw new Left(false);
         }
         limitMicros = Double.POSITIVE_INFINITY;
