@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class ConjunctionMembers {
   private static final double UNKNOWN_FAN_OUT = 8;
 
+  /** Of a path that was planned to test its end, and would have to list its ends instead. */
+  private static final double UNKNOWN_REACH = 1e5;
+
   final int count;
   final long all;
   final Operator[] operators;
@@ -26,6 +29,9 @@ final class ConjunctionMembers {
 
   /** The members that read no index. */
   final long inline;
+
+  /** The members that walk a path from a constant or one variable, to one other variable. */
+  final long walks;
 
   /** The sets of variables that are needed in one row. */
   final long[] readers;
@@ -91,6 +97,11 @@ final class ConjunctionMembers {
       readingNoIndex |= inlineRows(at) > 0 ? 1L << at : 0;
     }
     inline = readingNoIndex;
+    long walking = 0;
+    for (int at = 0; at < count; at++) {
+      walking |= isWalk(at) ? 1L << at : 0;
+    }
+    walks = walking;
     Plan.Merging merging = plan.merging();
     components = merging == null ? null : new Components(this);
     readers =
@@ -129,6 +140,28 @@ final class ConjunctionMembers {
     return plan.members().get(member);
   }
 
+  private boolean isWalk(int member) {
+    return get(member).plan() instanceof Plan.Sequence(var stages)
+        && !isFixed
+        && Long.bitCount(needs[member]) <= 1
+        && Long.bitCount(mentions[member] & ~needs[member]) == 1
+        && stages.stream()
+            .anyMatch(it -> it.plan() instanceof Plan.Closure path && path.carried().length == 0);
+  }
+
+  boolean walks(int member) {
+    return (walks >>> member & 1) != 0;
+  }
+
+  /** The slot at which one of the {@link #walks} starts, or {@link MatchOperator#NO_SLOT}. */
+  int walkStart(int member) {
+    return needs[member] == 0 ? MatchOperator.NO_SLOT : slotsOf(needs[member])[0];
+  }
+
+  int walkEnd(int member) {
+    return slotsOf(mentions[member] & ~needs[member])[0];
+  }
+
   /** The most rows that a member which reads no index gives for a row; 0 for any other member. */
   int inlineRows(int member) {
     return switch (get(member).plan()) {
@@ -164,6 +197,19 @@ final class ConjunctionMembers {
   /** Whether a step may give one row with a count, in place of equal ones. */
   boolean mayCount() {
     return components != null && isCounted() && merging().leastRows() != Integer.MAX_VALUE;
+  }
+
+  /**
+   * Whether a side that ends with some members placed only needs its keys: nothing reads its own
+   * variables, and the rows before it bind the others.
+   *
+   * @param outer the variables that some of those rows bind
+   */
+  boolean needsOnlyKeys(long side, long outer, long before, long placed) {
+    return components != null
+        && merging().leastRows() != Integer.MAX_VALUE
+        && (side & ~outer & live(placed)) == 0
+        && (side & outer & ~bound(before)) == 0;
   }
 
   boolean isCounted() {
@@ -300,6 +346,9 @@ final class ConjunctionMembers {
    * once.
    */
   boolean extendsSide(int member, long side) {
+    if (walks(member)) {
+      return needs[member] != 0 && (needs[member] & ~side) == 0;
+    }
     return operators[member] instanceof MatchOperator pattern
         ? (ends(pattern) & side) != 0
         : (mentions[member] & ~side) == 0
@@ -360,7 +409,9 @@ final class ConjunctionMembers {
     if (isAsPlanned(member, placed)) {
       return planned;
     }
-    return fresh(member, placed) == 0 ? Math.min(planned, 1) : Math.max(planned, UNKNOWN_FAN_OUT);
+    return fresh(member, placed) == 0
+        ? Math.min(planned, 1)
+        : Math.max(planned, walks(member) ? UNKNOWN_REACH : UNKNOWN_FAN_OUT);
   }
 
   private boolean isAsPlanned(int member, long placed) {

@@ -11,10 +11,13 @@ final class CostedPrefix {
   static final double NESTED_COST = 3;
   private static final double HASH_COST = 0.25;
 
+  /** Of testing a row against {@link SideKeys}, and of keeping it. */
+  private static final double KEY_TEST_COST = 0.1;
+
   /** Of a match that an {@link Intersection} reads and tests. */
   static final double INTERSECTED_COST = 0.15;
 
-  /** A side that begins with fewer only looks cheap, as long as scouts miss the hub behind it. */
+  /** A side that begins with fewer only looks cheap, if few scouts miss the hub behind it. */
   private static final int LEAST_SIDE_MATCHES = 16;
 
   /** More variables are not followed back one by one, which would take exponential time. */
@@ -25,7 +28,7 @@ final class CostedPrefix {
   final long placed;
 
   /** The rows that go on, once equal ones have been merged. */
-  final double rows;
+  double rows;
 
   final double fanOut;
 
@@ -33,7 +36,7 @@ final class CostedPrefix {
   private final double made;
 
   /** The rows for which the next member must run at least. */
-  private final double pending;
+  private double pending;
 
   /** The patterns with which its last member may run as an {@link Intersection}. */
   private final long rivals;
@@ -193,7 +196,7 @@ final class CostedPrefix {
     if (side != null) {
       longer.followSide(side, this);
     } else if (rows >= SideJoin.LEAST_ROWS
-        && longer.fanOut >= LEAST_SIDE_MATCHES
+        && (longer.fanOut >= LEAST_SIDE_MATCHES || scouts.isThorough())
         && scouts.maySideJoin(next)
         && members.operators[next] instanceof MatchOperator) {
       long outer = members.bound(placed) | members.present(new Batch(columns, 0));
@@ -212,19 +215,34 @@ final class CostedPrefix {
       extendSide(open, before);
       return;
     }
-    if (members.operators[member] instanceof MatchOperator pattern
-        && (members.mentions(member) & before.unknown) == 0) {
-      double keys = before.rows / open.start.rows;
-      double hashed =
-          keys
-              * before.fanOut(
-                  scouts.at(member, pattern, members.without(before.columns, open.outer), false)
-                      .degrees,
-                  Long.MAX_VALUE);
-      double own = before.cost - open.start.cost + keys + hashed * (MATCH_COST + HASH_COST);
-      if (own <= open.mostCost && hashed <= SideJoin.mostRows(scouts.batchRows()) / 2.0) {
-        cost = open.start.cost + own + open.start.rows * HASH_COST + rows * MATCH_COST;
-      }
+    if ((members.mentions(member) & before.unknown) != 0) {
+      return;
+    }
+    if (members.operators[member] instanceof MatchOperator pattern) {
+      int[][] own = members.without(before.columns, open.outer);
+      closeSide(open, before, scouts.at(member, pattern, own, false).degrees);
+    } else if (before.mayWalk(member)) {
+      closeSide(open, before, scouts.along(members, member, before.columns).degrees);
+    }
+  }
+
+  /** Its member has such degrees in the side alone, and then joins that to the rows. */
+  private void closeSide(Side open, CostedPrefix before, long[] degrees) {
+    double keys = before.rows / open.start.rows;
+    double hashed = keys * before.fanOut(degrees, Long.MAX_VALUE);
+    double own = before.cost - open.start.cost + keys + hashed * (MATCH_COST + HASH_COST);
+    boolean onlyTests =
+        members.needsOnlyKeys(
+            open.variables | members.mentions(member), open.outer, open.start.placed, placed);
+    if (own > open.mostCost || hashed > SideJoin.mostRows(scouts.batchRows(), onlyTests) / 2.0) {
+      return;
+    }
+    if (onlyTests) {
+      rows = open.start.rows * -Math.expm1(-made / open.start.rows);
+      pending = rows;
+      cost = open.start.cost + own + (open.start.rows + rows) * KEY_TEST_COST;
+    } else {
+      cost = open.start.cost + own + open.start.rows * HASH_COST + rows * MATCH_COST;
     }
   }
 
@@ -253,6 +271,10 @@ final class CostedPrefix {
     if (isKnown && members.inlineRows(next) > 0) {
       return thenInline(next);
     }
+    CostedPrefix walked = isKnown && mayWalk(next) ? thenWalk(next) : null;
+    if (walked != null) {
+      return walked;
+    }
     boolean isFlat = operator instanceof MatchOperator || operator instanceof FilterOperator;
     CostedPrefix longer =
         new CostedPrefix(this, next, members.guess(next, placed), isFlat ? 1 : NESTED_COST);
@@ -268,6 +290,30 @@ final class CostedPrefix {
       longer.weigh(matches.degrees, most);
     } else {
       longer.untaken = matches;
+    }
+    return longer;
+  }
+
+  private boolean mayWalk(int next) {
+    return members.walks(next)
+        && scouts.isThorough()
+        && (members.walkStart(next) < 0 || columns[members.walkStart(next)] != null);
+  }
+
+  /** Null if the path goes too far to tell whether it leads to the scouts' own ends. */
+  private @Nullable CostedPrefix thenWalk(int next) {
+    WalkSample sample = scouts.along(members, next, columns);
+    int end = members.walkEnd(next);
+    long[] degrees = columns[end] == null ? sample.degrees : sample.reaching(columns[end]);
+    if (degrees == null) {
+      return null;
+    }
+    CostedPrefix longer =
+        new CostedPrefix(this, next, fanOut(degrees, Long.MAX_VALUE), NESTED_COST);
+    if (columns[end] == null) {
+      longer.goOn(new Batch(columns, 0).with(end, sample.draw()).columns(), degrees);
+    } else {
+      longer.weigh(degrees, Long.MAX_VALUE);
     }
     return longer;
   }

@@ -1,7 +1,9 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.storage.ShardView;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class JoinSample {
   private static final int PLACES = MatchOperator.PLACES;
 
+  /** With fewer scouts than the root of a batch over this, a walk would cost too much. */
+  private static final int BATCH_PER_WALKING_SQUARE = 8;
+
   private final ShardRun run;
   private final int count;
   private final int inputRows;
@@ -18,6 +23,8 @@ final class JoinSample {
 
   /** By member. */
   private final @Nullable SampleMatches[] latest = new SampleMatches[Plan.Conjunction.MAX_MEMBERS];
+
+  private final List<WalkSample> walked = new ArrayList<>(0);
 
   /** Null if all patterns are at hand. */
   private final @Nullable PatternLocations patternLocations;
@@ -83,6 +90,24 @@ final class JoinSample {
     found.earlier = latest[member];
     latest[member] = found;
     return found;
+  }
+
+  /** Whether the scouts are many, as they are where much is at stake. */
+  boolean isThorough() {
+    return areAllAtHand() && count * count * BATCH_PER_WALKING_SQUARE >= run.batchRows();
+  }
+
+  /** Where one of a join's walks leads the scouts. It is taken once for the same starts. */
+  WalkSample along(ConjunctionMembers members, int member, int[][] columns) {
+    int start = members.walkStart(member);
+    for (WalkSample known : walked) {
+      if (known.member == member && (start < 0 || known.starts == columns[start])) {
+        return known;
+      }
+    }
+    run.took(Shortcut.SAMPLED_PATH);
+    walked.add(new WalkSample(run, members, member, columns, count));
+    return walked.getLast();
   }
 
   /**

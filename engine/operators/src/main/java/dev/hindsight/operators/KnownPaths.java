@@ -19,10 +19,18 @@ final class KnownPaths {
     UNDECIDED
   }
 
+  /** A walk from the one end that some pairs share, and the node at each pair's other end. */
+  record SharedEnd(SingleWalk walk, int[] others) {}
+
   private final PathGraph graph;
   private final MultiSourceSearch search;
   private @Nullable StrongComponents components;
   private long visits;
+
+  // The one walk from a node that all pairs of a batch share. It is kept for later batches.
+  private @Nullable SingleWalk shared;
+  private int sharedNode;
+  private boolean isSharedStart;
 
   KnownPaths(PathGraph graph) {
     this.graph = graph;
@@ -32,6 +40,31 @@ final class KnownPaths {
   /** How many pairs and nodes the last verdicts took. */
   long visits() {
     return visits;
+  }
+
+  /**
+   * A walk from the start that all pairs have, or else back from their one end, if there is any.
+   */
+  @Nullable SharedEnd sharedBy(int[] starts, int[] ends) {
+    boolean isStart = isConstant(starts);
+    int[] common = isStart ? starts : ends;
+    PathGraph.Side side = isStart ? graph.forward : graph.backward;
+    Plan.Closure plan = graph.plan;
+    if (side == null
+        || isStart == isConstant(ends)
+        || !plan.transitive()
+        || plan.carried().length > 0
+        || !Split.isShareable(plan.step())
+        || (shared != null && (sharedNode != common[0] || isSharedStart != isStart))) {
+      return null;
+    }
+    if (shared == null) {
+      shared = new SingleWalk(graph, side);
+      shared.startAt(graph.termOf(common[0]));
+      sharedNode = common[0];
+      isSharedStart = isStart;
+    }
+    return new SharedEnd(shared, isStart ? ends : starts);
   }
 
   Verdict[] verdicts(int[] starts, int[] ends) {

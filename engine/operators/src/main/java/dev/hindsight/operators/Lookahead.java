@@ -213,8 +213,9 @@ final class Lookahead {
       CostedPrefix start = start(scouts, count);
       for (long firsts = members.ready(0); firsts != 0; firsts &= firsts - 1) {
         int member = Long.numberOfTrailingZeros(firsts);
-        // Scouts see nothing past a path or a union, so only experience speaks for that.
+        // Scouts see nothing past a union, so only experience speaks for that.
         if (members.operators[member] instanceof MatchOperator
+            || (members.walks(member) && scouts.isThorough())
             || members.inlineRows(member) > 0
             || (startsWithHubs >>> member & 1) != 0) {
           offer(start.then(member), member);

@@ -228,9 +228,15 @@ final class PathGraph {
     private int[] queue = new int[16];
     private int head;
     private int tail;
+    private long followed;
 
     private Frontier(Side side) {
       this.side = side;
+    }
+
+    /** How many nodes and edges it has passed over. */
+    long followed() {
+      return followed;
     }
 
     /** Whether every edge that its starts lead to is known. */
@@ -277,13 +283,14 @@ final class PathGraph {
     }
 
     private void offerNeighbours(int node) {
-      int followed = 0;
+      int steps = 1;
       for (int edge = side.lastEdgeOf(node);
           plan.transitive() && edge != 0;
-          edge = side.previous[edge], followed++) {
+          edge = side.previous[edge], steps++) {
         offer(side.target[edge]);
       }
-      run.spend(1 + followed);
+      followed += steps;
+      run.spend(steps);
     }
 
     private void offer(int node) {

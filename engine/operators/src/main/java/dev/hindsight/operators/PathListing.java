@@ -53,7 +53,7 @@ final class PathListing {
   private boolean list(Batch input, @Nullable RowGroups merged, Sink sink) {
     boolean hasOneLane = (merged == null ? input.size() : merged.count()) == 1;
     if (isFirst && hasOneLane && plan.transitive() && plan.carried().length == 0) {
-      single = new SingleWalk(graph);
+      single = new SingleWalk(graph, graph.forward);
     }
     isFirst = false;
     if (single != null && hasOneLane) {

@@ -24,6 +24,11 @@ final class PathSearch {
 
   private static final int FEW_ROWS = 16;
 
+  /** A walk that keeps no edges, and is never looked at, takes so many times less time for each. */
+  private static final int SINGLE_WALK_SPEED = 16;
+
+  private static final int GROWTH = 4;
+
   private final PathGraph graph;
   private final KnownPaths known;
   private final Batch rows;
@@ -57,8 +62,17 @@ final class PathSearch {
     if (graph.edges() == 0 && graph.isLarge(rows)) {
       search(1, plainWork / 4);
     }
+    KnownPaths.SharedEnd shared = known.sharedBy(starts, ends);
+    if (shared != null) {
+      decideBy(shared, graph.isLarge(rows) ? plainWork : 0);
+    }
     if (rows.size() > 1) {
       search(rows.size(), plainWork);
+    }
+    // One walk from an end that all rows share decides them all, unless their own end sooner.
+    for (long work = plainWork; shared != null && wanted && open(1).length > 0; work *= GROWTH) {
+      decideBy(shared, SINGLE_WALK_SPEED * work);
+      search(rows.size(), work);
     }
     search(1, Long.MAX_VALUE);
     search(FEW_ROWS, Long.MAX_VALUE);
@@ -112,7 +126,9 @@ final class PathSearch {
         if (!wanted || open.length == 0 || work >= mostWork) {
           return;
         }
-        nextLook = work + LOOK_COST * known.visits();
+        // New frontiers pass again over all that these have.
+        long followed = ahead.followed() + (behind == null ? 0 : behind.followed());
+        nextLook = work + Math.max(LOOK_COST * known.visits(), followed);
         if (open.length < before) {
           ahead = frontier(graph.forward, starts, open);
           behind = null;
@@ -120,6 +136,24 @@ final class PathSearch {
       }
     }
     decide(open, true);
+  }
+
+  /** Takes the shared walk on to so much work, and closes the rows that it decides. */
+  private void decideBy(KnownPaths.SharedEnd shared, long work) {
+    SingleWalk walk = shared.walk();
+    walk.explore(rows.columns().length, work);
+    int[] open = open(rows.size());
+    Verdict[] verdicts = new Verdict[open.length];
+    Arrays.setAll(
+        verdicts,
+        at ->
+            walk.hasReached(graph.termOf(shared.others()[open[at]]))
+                ? Verdict.CONNECTED
+                : Verdict.UNDECIDED);
+    if (work > 0) {
+      graph.run.took(Shortcut.SHARED_PATH_END);
+    }
+    close(open, verdicts, walk.isExhausted());
   }
 
   private static PathGraph.Frontier frontier(PathGraph.Side side, int[] nodes, int[] open) {
@@ -135,6 +169,10 @@ final class PathSearch {
     Verdict[] verdicts =
         known.verdicts(
             Batch.gather(starts, open, open.length), Batch.gather(ends, open, open.length));
+    return close(open, verdicts, exhausted);
+  }
+
+  private int[] close(int[] open, Verdict[] verdicts, boolean exhausted) {
     int[] connected = new int[open.length];
     int count = 0;
     for (int at = 0; at < open.length; at++) {
@@ -145,7 +183,7 @@ final class PathSearch {
       connected[count] = open[at];
       count += verdicts[at] == Verdict.CONNECTED ? 1 : 0;
     }
-    wanted = rows.keep(connected, count).pushTo(sink);
+    wanted = wanted && rows.keep(connected, count).pushTo(sink);
     return IntStream.of(open).filter(this::isOpen).toArray();
   }
 }

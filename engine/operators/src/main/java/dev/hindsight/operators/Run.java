@@ -385,6 +385,14 @@ public abstract class Run implements Scope {
     }
   }
 
+  /** Runs a plan for a sample. Its rows are not counted, and it leaves no memory behind. */
+  final boolean aside(BooleanSupplier plan) {
+    long reserved = reservedBytes;
+    boolean wanted = seeking(null, () -> again(() -> withOwnLocals(plan)));
+    reservedBytes = Math.min(reservedBytes, reserved);
+    return wanted;
+  }
+
   /** Notes that a shortcut has spared it work. */
   public final void took(Shortcut shortcut) {
     shortcuts.add(shortcut);

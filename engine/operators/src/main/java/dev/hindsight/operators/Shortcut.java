@@ -23,6 +23,12 @@ public enum Shortcut {
   /** The two sides of a cross product were each read once. */
   SIDE_JOIN,
 
+  /** A side that nothing reads became a set of keys, which rows were tested against. */
+  SIDE_KEYS,
+
+  /** A join sampled where a path leads, to choose its order. */
+  SAMPLED_PATH,
+
   /** A star went whole to each of several stores, for the subjects that one alone has. */
   WHOLE_STAR,
 
@@ -39,6 +45,9 @@ public enum Shortcut {
 
   /** The strongly connected components of a path's edges told which rows it connects. */
   STRONG_COMPONENTS,
+
+  /** One walk from the end that many rows share told which of them a path connects. */
+  SHARED_PATH_END,
 
   /** A path whose end is only tested was followed back from the ends that pass. */
   PATH_TO_GOALS,

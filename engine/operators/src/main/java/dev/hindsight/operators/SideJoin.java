@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the place of a cross product. Where an order goes on with a pattern that shares no variable
  * with the rows, the members from there to the first pattern that does are run once, on their own,
- * and hashed. So it costs the sum of the two sides, and not their product.
+ * and hashed. So it costs the sum of the two sides, and not their product. A side that nothing
+ * reads is kept only as its {@link SideKeys}.
  */
 final class SideJoin implements MatchOperator.Watch {
   static final int LEAST_ROWS = 4;
   private static final int MOST_BATCHES = 8;
+  private static final int MOST_BATCHES_OF_KEYS = 64;
   private static final int[] NONE_DEAD = {};
 
   private final ShardRun run;
@@ -27,6 +29,7 @@ final class SideJoin implements MatchOperator.Watch {
   private long mostReads;
   private boolean joinedBefore;
   private @Nullable JoinTable table;
+  private @Nullable SideKeys keys;
   private int[] slots = {};
 
   private SideJoin(ShardRun run, ConjunctionMembers members, List<JoinStep> legs, long present) {
@@ -84,11 +87,17 @@ final class SideJoin implements MatchOperator.Watch {
     }
     JoinStep step = legs.get(at);
     Operator operator = members.operators[step.member()];
-    if (!(operator instanceof MatchOperator pattern)) {
-      return operator.run(run, batch, kept -> follow(at + 1, kept.without(step.dead())));
-    }
     // The last binds what the rows would have given it, and the join needs all of that.
     boolean isLast = at == legs.size() - 1;
+    int[] dead = isLast ? NONE_DEAD : step.dead();
+    if (!(operator instanceof MatchOperator pattern)) {
+      boolean walks = members.walks(step.member());
+      return operator.run(
+          run,
+          batch,
+          // A path may give many rows from few edges.
+          kept -> (!walks || spends(kept.size())) && follow(at + 1, kept.without(dead)));
+    }
     long left = mostReads - run.probes() - run.entries() - batch.size();
     return left >= 0
         && batch.size()
@@ -96,14 +105,27 @@ final class SideJoin implements MatchOperator.Watch {
                 run,
                 batch,
                 !isLast && step.needsOneMatch(),
-                isLast ? NONE_DEAD : step.dead(),
+                dead,
                 left,
                 this,
                 null,
                 found -> follow(at + 1, found));
   }
 
+  private boolean spends(int rows) {
+    mostReads -= rows;
+    return run.probes() + run.entries() <= mostReads;
+  }
+
   private boolean hold(Batch batch) {
+    long placed = last().placed() | 1L << last().member();
+    long side = members.mentionsOf(placed & ~legs.getFirst().placed());
+    if (members.needsOnlyKeys(side, present, legs.getFirst().placed(), placed)) {
+      int countSlot = members.isCounted() ? members.merging().countSlot() : Plan.Group.UNCOUNTED;
+      keys = keys == null ? new SideKeys(run, members.slotsOf(side & present), countSlot) : keys;
+      keys.add(batch);
+      return given[legs.size()] <= mostRows(run.batchRows(), true) && run.mayKeep(keys.bytes());
+    }
     if (table == null) {
       slots =
           IntStream.range(0, batch.columns().length)
@@ -113,11 +135,11 @@ final class SideJoin implements MatchOperator.Watch {
     }
     table.addAll(batch.columns(slots), batch.size());
     run.reserve(JoinTable.bytes(slots.length, batch.size()));
-    return table.size() <= mostRows(run.batchRows());
+    return table.size() <= mostRows(run.batchRows(), false);
   }
 
-  static int mostRows(int batchRows) {
-    return MOST_BATCHES * batchRows;
+  static int mostRows(int batchRows, boolean onlyKeys) {
+    return (onlyKeys ? MOST_BATCHES_OF_KEYS : MOST_BATCHES) * batchRows;
   }
 
   /** The leg that ends the side. */
@@ -139,6 +161,13 @@ final class SideJoin implements MatchOperator.Watch {
           given[at] * times,
           at + 1 < legs.size() ? given[at + 1] * times : 0);
     }
+    if (keys != null) {
+      run.took(Shortcut.SIDE_KEYS);
+      Batch kept = keys.keep(rows, last().dead());
+      run.count(last().counter(), 0, keys.matches());
+      run.passed(kept.size());
+      return kept.pushTo(sink);
+    }
     JoinTable side = table;
     if (side == null) {
       return true;
@@ -159,6 +188,7 @@ final class SideJoin implements MatchOperator.Watch {
       return false;
     }
     table = built.table;
+    keys = built.keys;
     slots = built.slots;
     System.arraycopy(built.given, 0, given, 0, given.length);
     return true;
@@ -171,6 +201,7 @@ final class SideJoin implements MatchOperator.Watch {
   /** Gives its memory back. A join that is under way may still end. */
   void release() {
     run.release(table == null ? 0 : JoinTable.bytes(slots.length, table.size()));
+    run.release(keys == null ? 0 : keys.bytes());
   }
 
   @Override

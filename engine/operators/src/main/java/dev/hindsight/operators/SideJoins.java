@@ -54,7 +54,9 @@ final class SideJoins {
       return null;
     }
     dear &= ~(1L << member);
-    long reads = Math.min(worth[member], Math.max(allowance, 2 * failedWith[member]));
+    // The rows will cost more than that in any order.
+    long surelyWorth = Math.max(allowance, 2L * rows.size());
+    long reads = Math.min(worth[member], Math.max(surelyWorth, 2 * failedWith[member]));
     if (side.build(rows.columns().length, reads)) {
       if (built.size() == MOST_KEPT) {
         built.removeFirst().release();

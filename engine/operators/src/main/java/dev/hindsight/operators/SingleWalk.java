@@ -10,6 +10,7 @@ final class SingleWalk {
   private static final int GROWTH = 4;
 
   private final PathGraph graph;
+  private final PathGraph.Side side;
   private final Run run;
   private final Plan.Closure plan;
   private final IdSet starts;
@@ -19,8 +20,9 @@ final class SingleWalk {
   private long work;
 
   /** Of the graph it uses only the step. */
-  SingleWalk(PathGraph graph) {
+  SingleWalk(PathGraph graph, PathGraph.Side side) {
     this.graph = graph;
+    this.side = side;
     run = graph.run;
     plan = graph.plan;
     starts = new IdSet(run);
@@ -30,12 +32,7 @@ final class SingleWalk {
   /** Gives the first row each term that the rows' starts lead to, and earlier starts did not. */
   boolean run(Batch rows, Sink sink) {
     for (int row = 0; row < rows.size(); row++) {
-      int start = rows.value(plan.start(), row);
-      if (plan.reflexive()) {
-        arrive(start);
-      } else if (!reached.contains(start) && starts.add(start)) {
-        unasked.add(start);
-      }
+      startAt(rows.value(plan.start(), row));
     }
     FirstMatches exists = run.firstMatches(rows);
     boolean[] wanted = {true};
@@ -48,10 +45,7 @@ final class SingleWalk {
     // Terms leave in growing instalments, so that a reader which needs only some can stop the walk.
     long nextInstalment = work + graph.plainWork(rows.size());
     while (wanted[0] && unasked.size() > 0 && (exists == null || exists.isOpen(rows, 0))) {
-      int[] asked = unasked.take();
-      work += asked.length;
-      Batch keys = new Batch(new int[rows.columns().length][], asked.length);
-      graph.forward.step().run(run, keys.with(plan.from(), asked), follow);
+      ask(rows.columns().length, follow);
       if (wanted[0] && work >= nextInstalment) {
         nextInstalment = GROWTH * work;
         wanted[0] = give(rows, sink);
@@ -60,8 +54,44 @@ final class SingleWalk {
     return wanted[0] && give(rows, sink);
   }
 
+  void startAt(int term) {
+    if (plan.reflexive()) {
+      arrive(term);
+    } else if (!reached.contains(term) && starts.add(term)) {
+      unasked.add(term);
+    }
+  }
+
+  /** Walks on without giving anything, until it has taken about so many terms and edges in all. */
+  void explore(int width, long allWork) {
+    while (work < allWork && !isExhausted()) {
+      ask(
+          width,
+          steps -> {
+            follow(steps);
+            ungiven.clear();
+            return true;
+          });
+    }
+  }
+
+  boolean isExhausted() {
+    return unasked.size() == 0;
+  }
+
+  boolean hasReached(int term) {
+    return reached.contains(term);
+  }
+
+  private void ask(int width, Sink steps) {
+    int[] asked = unasked.take();
+    work += asked.length;
+    Batch keys = new Batch(new int[width][], asked.length);
+    side.step().run(run, keys.with(side == graph.forward ? plan.from() : plan.to(), asked), steps);
+  }
+
   private void follow(Batch steps) {
-    int[] ends = steps.columns()[plan.to()];
+    int[] ends = steps.columns()[side == graph.forward ? plan.to() : plan.from()];
     for (int row = 0; row < steps.size(); row++) {
       arrive(ends[row]);
     }
@@ -96,6 +126,10 @@ final class SingleWalk {
 
     int size() {
       return tail - head;
+    }
+
+    void clear() {
+      head = tail;
     }
 
     void add(int id) {

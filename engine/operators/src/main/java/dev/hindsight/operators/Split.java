@@ -59,7 +59,7 @@ final class Split {
   }
 
   /** It asks no store, draws no value, and has no subquery that each run would repeat. */
-  private static boolean isShareable(Plan plan) {
+  static boolean isShareable(Plan plan) {
     return switch (plan) {
       case Plan.Match _, Plan.Values _, Plan.Membership _ -> true;
       case Plan.Filter(var condition) -> condition.isDeterministic();

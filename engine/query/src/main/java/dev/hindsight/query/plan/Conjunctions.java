@@ -89,7 +89,7 @@ final class Conjunctions {
               counter.applyAsInt(item),
               mentioned.toArray(),
               item.variables().certain().toArray(),
-              needs.toArray(),
+              needs.minus(Walks.end(item, move.method())).toArray(),
               after,
               move.fanOut()));
       planned = planned.after(item);

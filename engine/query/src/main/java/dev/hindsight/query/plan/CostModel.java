@@ -13,6 +13,10 @@ final class CostModel {
 
   private static final double EXPRESSION_MICROS = 0.05;
   private static final double WALK_LEVELS = 4;
+
+  /** Of deciding whether a path connects a row's two ends, once the edges are known. */
+  private static final double PAIR_MICROS = Work.PROBE_MICROS;
+
   private static final double UNKNOWN_ROWS = 100;
 
   /** A gateway does not remember a longer answer from one batch to the next. */
@@ -355,6 +359,7 @@ final class CostModel {
         cost(step, starts) * (path.transitive() ? WALK_LEVELS : 1)
             + starts * reach * (Work.KEY_MICROS + Work.PROBE_MICROS + Work.CELL_MICROS);
     boolean closed = estimate.possible().containsAll(Slots.of(path.object()));
+    micros += closed ? estimate.rows() * perRow * PAIR_MICROS : 0;
     return new Effect(
         Math.max(1e-3, perRow * (closed ? 0.2 : reach + (path.reflexive() ? 1 : 0))),
         micros,

@@ -47,6 +47,15 @@ final class Walks {
         : Slots.NONE;
   }
 
+  /** The variable that an item leads to, if it is a walk that can as well bind it as test it. */
+  static Slots end(Item item, Choices.Method method) {
+    if (!(item.operation() instanceof Operation.Walk walk) || !walk.graph().isEmpty()) {
+      return Slots.NONE;
+    }
+    Algebra.Closure path = oriented(walk, method);
+    return Slots.of(path.object()).minus(Slots.of(path.subject())).minus(item.needs());
+  }
+
   /** Whether one end of a walk is a variable that only that end binds, and that is not read. */
   static boolean isLoose(Operation.Walk walk, Operand end, Bound bound, Slots live) {
     return end instanceof Operand.Variable

@@ -100,7 +100,7 @@ enum RewriteForm {
       "SELECT ?a ?h %from { ?a %edge ?h FILTER %exists { %walks } }"),
 
   PATHS_BETWEEN(
-      Set.of(Shortcut.STRONG_COMPONENTS),
+      Set.of(Shortcut.STRONG_COMPONENTS, Shortcut.SHARED_PATH_END),
       "SELECT * %from { %term %maybe ?a . ?a %maybe ?b }",
       "SELECT * %from { ?a %maybe/%maybe/%maybe %term OPTIONAL { ?a :p2 ?v } }",
       "SELECT * %from { %term %maybe ?a . ?a %maybe %term . ?b %maybe ?a }",
@@ -113,7 +113,23 @@ enum RewriteForm {
       "SELECT * %from { ?a %edge ?b . ?c %edge %node . ?b %path ?c }",
       "SELECT * %from { GRAPH ?g { ?a %edge/%edge ?b . ?a %path ?b } }",
       "SELECT * %from { ?a %edge ?b . ?b %edge ?c FILTER %exists { ?c %path %bound } }",
+      "SELECT * %from { ?a %edge ?b . ?b %path %node }",
+      "SELECT * %from { ?a %edge ?b . %node %path ?b }",
+      "SELECT * %from { ?a %edge ?b FILTER %exists { ?b %link+ %node } }",
       "ASK %from { ?a %path ?a }"),
+  SIDES(
+      Set.of(Shortcut.SIDE_JOIN, Shortcut.SIDE_KEYS, Shortcut.SAMPLED_PATH),
+      "SELECT DISTINCT ?a ?c %from { ?a %edge ?b . ?b %edge ?c . ?x %edge %node . ?x %edge ?b }",
+      "SELECT ?a (COUNT(*) AS ?n) %from { ?a %edge ?b . ?x %edge %node . ?x %edge ?y . ?y %edge ?b } GROUP BY ?a",
+      "SELECT ?b (COUNT(*) AS ?n) %from { ?a %edge ?b . ?x %edge %node . ?x ?p ?b . ?a ?p ?c } GROUP BY ?b",
+      "SELECT ?a (COUNT(*) AS ?n) %from { ?a %edge ?b OPTIONAL { ?b %edge ?c } ?x %edge %node . ?x %edge ?c } GROUP BY ?a",
+      "SELECT DISTINCT ?a %from { ?a %edge ?b . ?b %path ?x . ?x %edge %node . ?a %edge ?c . ?c %edge ?d }",
+      "SELECT ?a (COUNT(*) AS ?n) %from { ?a %edge ?b . ?x %path ?b . ?x %edge %node } GROUP BY ?a",
+      "SELECT * %from { ?a %edge ?b . ?b %maybe ?x . ?x %edge %node . %node %path ?a }",
+      "SELECT ?a (COUNT(*) AS ?n) %from { ?a %edge ?b . ?c %edge ?b . ?c %edge ?d . ?x %link %node . ?x %link ?d . ?y %link %node . ?y %link ?b } GROUP BY ?a",
+      "SELECT DISTINCT ?a ?b ?c %from { ?a ?p ?b . ?a ?q ?c . ?x %link %node . ?x %link ?b . ?y %link %node . ?y %link ?c }",
+      "SELECT ?a ?b ?c (COUNT(*) AS ?n) %from { ?a ?p ?b . ?a ?q ?c . ?x %link ?y . ?y %link ?b } GROUP BY ?a ?b ?c",
+      "SELECT ?h %from { ?h %edge ?a FILTER %exists { ?a %edge ?b . ?x %edge %node . ?x %path ?b } }"),
 
   ONE_PATTERN(
       Set.of(Shortcut.OBJECT_COUNTS),
@@ -215,6 +231,11 @@ enum RewriteForm {
   RewriteForm(Set<Shortcut> shortcuts, String... templates) {
     this.shortcuts = shortcuts;
     this.templates = List.of(templates);
+  }
+
+  /** Only about one random plan in a hundred makes a product that another order avoids. */
+  int plansOnStores() {
+    return this == PRODUCTS ? 12 : 1;
   }
 
   RandomQuery.Drawn draw(Random random) {
