@@ -81,6 +81,12 @@ abstract class DrivingCommand implements Callable<Integer> {
   int resendSeconds;
 
   @Option(
+      names = "--equal-shares",
+      description =
+          "Give all gateways the same share. By default a request goes to the one with the fewest in hand.")
+  boolean equalShares;
+
+  @Option(
       names = "--draws",
       description =
           "Recurring queries to draw and answer beforehand. Default: one for each 50 edges, from 200,000 to 10 million; 10,000 for heavy.")
@@ -145,7 +151,8 @@ abstract class DrivingCommand implements Callable<Integer> {
             threads,
             get,
             Duration.ofSeconds(timeoutSeconds),
-            Duration.ofSeconds(resendSeconds));
+            Duration.ofSeconds(resendSeconds),
+            equalShares);
     try (Driver driver = new Driver(endpoints, traffic, server.processes(), options)) {
       BenchCommand.requireCorrect(drive(driver));
     } finally {

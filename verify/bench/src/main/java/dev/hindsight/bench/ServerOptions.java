@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -63,10 +64,10 @@ final class ServerOptions {
   List<Endpoint> endpoints() throws IOException {
     List<URI> chosen = urls.isEmpty() ? processes().gateways() : urls;
     List<Endpoint> endpoints = new ArrayList<>();
+    String usual = System.getenv().getOrDefault("HINDSIGHT_URL", "http://127.0.0.1:7070");
     for (URI url :
         chosen.isEmpty() && status == null
-            ? List.of(
-                URI.create(System.getenv().getOrDefault("HINDSIGHT_URL", "http://127.0.0.1:7070")))
+            ? Stream.of(usual.split(",", -1)).map(String::strip).map(URI::create).toList()
             : chosen) {
       endpoints.add(new Endpoint(url, token, caFile));
     }

@@ -155,7 +155,7 @@ class DriverTest {
     for (Duration resendAfter : List.of(Duration.ZERO, Duration.ofMillis(200))) {
       var options =
           new Driver.Options(
-              8, 1, false, Duration.ofSeconds(resendAfter.isZero() ? 1 : 60), resendAfter);
+              8, 1, false, Duration.ofSeconds(resendAfter.isZero() ? 1 : 60), resendAfter, true);
       try (ServerSocket silent = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
           Driver driver =
               new Driver(

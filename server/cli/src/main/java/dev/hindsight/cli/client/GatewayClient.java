@@ -11,6 +11,7 @@ import dev.hindsight.node.config.Usage;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -27,30 +28,37 @@ import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
-/** Sends requests to one gateway. Any answer but a success is thrown, with the gateway's reason. */
+/**
+ * Sends requests to a cluster's gateways. Any answer but a success is thrown, with the gateway's
+ * reason. A request goes on to another gateway only if it has not been sent.
+ */
 public final class GatewayClient implements AutoCloseable {
   private static final int MAX_PROBLEM_BYTES = 64 << 10;
   private static final int PROBE_MILLIS = 4_000;
 
-  private final String base;
+  private final List<String> bases;
+  private final GatewayChoice gateways;
   private final String token;
   private final HttpClient http;
   private final Map<String, String> headers;
   private final @Nullable SilenceLimit silence;
 
-  public GatewayClient(String url, @Nullable String token, @Nullable Path authority)
+  /** {@code urls} has the addresses of one or more gateways, with commas between them. */
+  public GatewayClient(String urls, @Nullable String token, @Nullable Path authority)
       throws IOException {
-    Usage.require(
-        url.matches("https?://[^/?#\\s]+[^?#\\s]*"),
-        "'" + url + "' is not a gateway's address, such as http://127.0.0.1:7070");
-    this.base = url.replaceFirst("(/sparql|/update)?/*$", "");
+    bases = Stream.of(urls.split(",", -1)).map(GatewayClient::baseOf).distinct().toList();
+    gateways = new GatewayChoice(bases, this::isReady);
     this.token = token == null ? "" : token.strip();
     Usage.require(this.token.matches("[!-~]*"), "the token has characters that no token has");
     HttpClient.Builder builder =
@@ -71,11 +79,29 @@ public final class GatewayClient implements AutoCloseable {
 
   private GatewayClient(
       GatewayClient other, Map<String, String> headers, @Nullable SilenceLimit silence) {
-    base = other.base;
+    bases = other.bases;
+    gateways = other.gateways;
     token = other.token;
     http = other.http;
     this.headers = headers;
     this.silence = silence;
+  }
+
+  private static String baseOf(String given) {
+    String url = given.strip();
+    Usage.require(
+        url.matches("https?://[^/?#\\s]+[^?#\\s]*"),
+        "'" + url + "' is not a gateway's address, such as http://127.0.0.1:7070");
+    return url.replaceFirst("(/sparql|/update)?/*$", "");
+  }
+
+  private CompletableFuture<Boolean> isReady(String base) {
+    HttpRequest probe =
+        HttpRequest.newBuilder(URI.create(base + "/ready?stores=any&roles=spare"))
+            .timeout(Duration.ofMillis(PROBE_MILLIS))
+            .build();
+    return http.sendAsync(probe, HttpResponse.BodyHandlers.discarding())
+        .thenApply(response -> response.statusCode() == 200);
   }
 
   /** One whose requests have these headers. It shares this one's connections, and its end. */
@@ -97,7 +123,7 @@ public final class GatewayClient implements AutoCloseable {
         query.add(namesAndValues[i] + "=" + escape(value.toString()));
       }
     }
-    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + path + query));
+    HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url() + path + query));
     headers.forEach(request::header);
     return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
   }
@@ -113,6 +139,49 @@ public final class GatewayClient implements AutoCloseable {
 
   private HttpResponse<InputStream> send(HttpRequest.Builder request, long bytes)
       throws IOException {
+    String target = request.build().uri().toString().substring(url().length());
+    List<GatewayChoice.Gateway> tried = new ArrayList<>();
+    while (true) {
+      GatewayChoice.Gateway gateway = choose(tried);
+      tried.add(gateway);
+      AtomicBoolean inHand = new AtomicBoolean(true);
+      Runnable end =
+          () -> {
+            if (inHand.getAndSet(false)) {
+              gateways.giveBack(gateway);
+            }
+          };
+      try {
+        return sendTo(
+            gateway.base, request.copy().uri(URI.create(gateway.base + target)), bytes, end);
+      } catch (IOException failure) {
+        end.run();
+        gateways.failed(gateway);
+        if (!isUnsent(failure.getCause()) || tried.size() == bases.size()) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private GatewayChoice.Gateway choose(List<GatewayChoice.Gateway> tried) throws IOException {
+    try {
+      return gateways.take(tried);
+    } catch (InterruptedException interrupted) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", interrupted);
+    }
+  }
+
+  private static boolean isUnsent(@Nullable Throwable cause) {
+    return cause instanceof ConnectException
+        || cause instanceof HttpConnectTimeoutException
+        || cause instanceof SSLHandshakeException;
+  }
+
+  /** {@code end} runs when the response's body is closed. */
+  private HttpResponse<InputStream> sendTo(
+      String base, HttpRequest.Builder request, long bytes, Runnable end) throws IOException {
     String path = request.build().uri().getPath();
     if (silence != null) {
       request.timeout(silence.of(path, bytes));
@@ -125,9 +194,10 @@ public final class GatewayClient implements AutoCloseable {
               _ ->
                   BodySubscribers.mapping(
                       BodySubscribers.ofInputStream(),
-                      body -> silence == null ? body : silence.watch(path, body)));
+                      body ->
+                          closingWith(end, silence == null ? body : silence.watch(path, body))));
     } catch (ConnectException | HttpConnectTimeoutException failure) {
-      throw new BrokenRequest("no gateway answers at " + base, failure);
+      throw new BrokenRequest("no gateway answers at " + String.join(" or ", bases), failure);
     } catch (SSLHandshakeException failure) {
       if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
           .anyMatch(CertificateException.class::isInstance)) {
@@ -141,14 +211,14 @@ public final class GatewayClient implements AutoCloseable {
       if (silence != null && failure instanceof HttpTimeoutException) {
         throw silence.passed(path);
       }
-      throw brokeOff(failure);
+      throw brokeOff(base, failure);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
       throw new IOException("interrupted", interrupted);
     }
     if (response.statusCode() / 100 != 2) {
       try (InputStream body = response.body()) {
-        throw problem(response, body.readNBytes(MAX_PROBLEM_BYTES));
+        throw problem(base, response, body.readNBytes(MAX_PROBLEM_BYTES));
       }
     }
     if (Stream.of("Content-Length", "Transfer-Encoding")
@@ -158,6 +228,16 @@ public final class GatewayClient implements AutoCloseable {
           base + " answers with neither a length nor chunks, so a part would pass for the whole");
     }
     return response;
+  }
+
+  private static InputStream closingWith(Runnable end, InputStream body) {
+    return new FilterInputStream(body) {
+      @Override
+      public void close() throws IOException {
+        end.run();
+        super.close();
+      }
+    };
   }
 
   /** An empty body is a missing node. */
@@ -177,19 +257,23 @@ public final class GatewayClient implements AutoCloseable {
     try {
       return body.readAllBytes();
     } catch (IOException failure) {
-      throw brokeOff(failure);
+      throw brokeOff(String.join(" or ", bases), failure);
     }
   }
 
-  private BrokenRequest brokeOff(IOException failure) {
+  private static BrokenRequest brokeOff(String base, IOException failure) {
     return new BrokenRequest(
         "the request to %s broke off, with its outcome unknown: %s"
             .formatted(base, failure.getMessage()),
         failure);
   }
 
-  /** Whether anything listens at the address, though it may never answer. */
+  /** Whether anything listens at any of the addresses, though it may never answer. */
   public boolean takesConnections() {
+    return bases.stream().anyMatch(GatewayClient::takesConnections);
+  }
+
+  private static boolean takesConnections(String base) {
     URI address = URI.create(base);
     int usualPort = base.startsWith("https") ? 443 : 80;
     try (Socket socket = new Socket()) {
@@ -203,23 +287,25 @@ public final class GatewayClient implements AutoCloseable {
     }
   }
 
-  /** The gateway's base address. */
+  /** The first gateway's base address. */
   public String url() {
-    return base;
+    return bases.getFirst();
   }
 
-  private HindsightException problem(HttpResponse<?> response, byte[] body) throws IOException {
+  private static HindsightException problem(String base, HttpResponse<?> response, byte[] body)
+      throws IOException {
     try {
       JsonNode problem = ConfigJson.MAPPER.readTree(body);
       ErrorCode code = ErrorCode.valueOf(problem.path("code").asText());
       return new HindsightException(code, problem.path("detail").asText() + " [" + code + "]");
     } catch (JsonProcessingException | IllegalArgumentException notOurs) {
-      return new HindsightException(ErrorCode.SERVICE_FAILED, explainForeign(response), notOurs);
+      return new HindsightException(
+          ErrorCode.SERVICE_FAILED, explainForeign(base, response), notOurs);
     }
   }
 
   /** Explains a failure that no gateway has worded. */
-  private String explainForeign(HttpResponse<?> response) {
+  private static String explainForeign(String base, HttpResponse<?> response) {
     int status = response.statusCode();
     String said = base + " answered with HTTP status " + status;
     if (status < 502 || status > 504) {

@@ -17,7 +17,8 @@ public final class GatewayOptions {
       names = "--url",
       paramLabel = "URL",
       defaultValue = "${env:HINDSIGHT_URL:-http://127.0.0.1:" + DEFAULT_PORT + "}",
-      description = "A gateway's base address. Default: $HINDSIGHT_URL, or http://127.0.0.1:7070.")
+      description =
+          "A gateway's base address, or several with commas between them. Default: $HINDSIGHT_URL, or http://127.0.0.1:7070.")
   String url = "";
 
   @Option(

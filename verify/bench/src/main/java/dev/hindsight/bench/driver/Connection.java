@@ -54,6 +54,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.frame = frame;
   }
 
+  Endpoint endpoint() {
+    return frame.endpoint;
+  }
+
   boolean isOpen() {
     return context != null && context.channel().isActive();
   }
@@ -61,6 +65,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void send(Call next) {
     ChannelHandlerContext channel = requireNonNull(context);
     call = next;
+    pool.count(this, 1);
     sentNanos = RealTime.nanos();
     int size = next.form().length + next.fields().length;
     ByteBuf out = channel.alloc().directBuffer(frame.postStart.length + size + 16);
@@ -160,7 +165,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void lost(String cause) {
     Call unanswered = call;
     if (unanswered != null && head == null && pool.mayResend(unanswered)) {
-      call = null;
+      endCall();
       abort(cause);
       unanswered.resent();
       pool.submit(unanswered);
@@ -184,7 +189,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     parts.forEach(ByteBuf::release);
     parts.clear();
     length = 0;
-    call = null;
+    endCall();
     head = null;
+  }
+
+  private void endCall() {
+    if (call != null) {
+      pool.count(this, -1);
+      call = null;
+    }
   }
 }

@@ -41,11 +41,18 @@ public final class Driver implements AutoCloseable {
    * @param timeout after this, from its due time, a request has failed
    * @param resendAfter unless zero, a query whose connection is lost, or silent this long, before
    *     any response is sent again on another
+   * @param equalShares whether every connection takes its turn. Otherwise a request goes to the
+   *     endpoint with the fewest in hand
    */
   public record Options(
-      int connections, int threads, boolean get, Duration timeout, Duration resendAfter) {
+      int connections,
+      int threads,
+      boolean get,
+      Duration timeout,
+      Duration resendAfter,
+      boolean equalShares) {
     public Options(int connections, int threads, boolean get, Duration timeout) {
-      this(connections, threads, get, timeout, Duration.ZERO);
+      this(connections, threads, get, timeout, Duration.ZERO, false);
     }
 
     public Options {

@@ -18,8 +18,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One event loop's connections. They take requests in turn, so that all are in use; a request that
- * finds none free waits, and its latency runs on. A lost connection is opened again.
+ * One event loop's connections. A {@link Balancer} gives them requests; a request that finds none
+ * free waits, and its latency runs on. A lost connection is opened again.
  */
 final class Pool {
   private static final int SWEEP_MILLIS = 200;
@@ -31,13 +31,14 @@ final class Pool {
   private final long timeoutNanos;
   private final long resendNanos;
   private final Set<Connection> open = new HashSet<>();
-  private final Deque<Connection> free = new ArrayDeque<>();
+  private final Balancer<Connection> free;
   private final Deque<Call> waiting = new ArrayDeque<>();
   private byte[] scratch = new byte[1 << 16];
 
   Pool(EventLoop loop, Class<? extends Channel> channelType, Driver.Options options) {
     this.loop = loop;
     this.channelType = channelType;
+    free = new Balancer<>(options.equalShares());
     this.timeoutNanos = options.timeout().toNanos();
     this.resendNanos = options.resendAfter().toNanos();
     loop.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
@@ -118,10 +119,15 @@ final class Pool {
     open.add(connection);
   }
 
+  /** Hears that a connection has so many more requests in hand. */
+  void count(Connection connection, int more) {
+    free.count(connection.endpoint(), more);
+  }
+
   void released(Connection connection) {
     Call next = connection.isOpen() ? waiting.poll() : null;
     if (next == null) {
-      free.add(connection);
+      free.add(connection.endpoint(), connection);
     } else {
       connection.send(next);
     }
@@ -129,7 +135,7 @@ final class Pool {
 
   void closed(Connection connection, Connection.Frame frame) {
     open.remove(connection);
-    free.remove(connection);
+    free.remove(connection.endpoint(), connection);
     reconnect(frame, free.isEmpty() && !waiting.isEmpty() ? 1 : RECONNECT_MILLIS, false);
   }
 

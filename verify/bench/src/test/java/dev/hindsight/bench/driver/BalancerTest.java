@@ -1,0 +1,50 @@
+package dev.hindsight.bench.driver;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class BalancerTest {
+  /** Three endpoints have 20 connections each. One of them never answers. */
+  private static Map<String, Integer> requestsTo(Balancer<String> balancer, int requests) {
+    for (int i = 0; i < 20; i++) {
+      List.of("a", "b", "stuck").forEach(endpoint -> balancer.add(endpoint, endpoint));
+    }
+    Map<String, Integer> sent = new TreeMap<>();
+    for (int i = 0; i < requests; i++) {
+      String endpoint = balancer.poll();
+      sent.merge(endpoint, 1, Integer::sum);
+      if (endpoint.equals("stuck")) {
+        balancer.count(endpoint, 1);
+      } else {
+        balancer.add(endpoint, endpoint);
+      }
+    }
+    return sent;
+  }
+
+  @Test
+  void anEndpointThatIsBehindIsPassedOverAndTheOthersTakeTurns() {
+    assertEquals(Map.of("a", 25, "b", 25, "stuck", 1), requestsTo(new Balancer<>(false), 51));
+  }
+
+  @Test
+  void withEqualSharesItIsNot() {
+    assertEquals(Map.of("a", 17, "b", 17, "stuck", 17), requestsTo(new Balancer<>(true), 51));
+  }
+
+  @Test
+  void aBusyEndpointIsUsedOnceNoOtherHasAConnection() {
+    Balancer<String> balancer = new Balancer<>(false);
+    balancer.add("idle", "lost");
+    balancer.add("busy", "last");
+    balancer.count("busy", 9);
+    balancer.remove("idle", "lost");
+    assertEquals("last", balancer.poll());
+    assertNull(balancer.poll());
+  }
+}
