@@ -23,7 +23,8 @@ public enum Service {
   SHARDING,
   SHAPES,
   HIGH_WATER,
-  QUERY_HISTORY;
+  QUERY_HISTORY,
+  TABLES;
 
   /** Whether its callers go in rounds and bunches, and so expect to wait some milliseconds. */
   boolean isPaced() {

@@ -59,10 +59,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Stores with real storage, fragments and plans in one process: all but sockets and the ledger. */
 public final class TestFederation implements Network, AutoCloseable {
@@ -79,6 +82,13 @@ public final class TestFederation implements Network, AutoCloseable {
   private final Set<String> silent = ConcurrentHashMap.newKeySet();
   private final List<BiConsumer<CommitRecord, Catalog>> listeners = new ArrayList<>();
   private final FragmentService fragments;
+  private final TestTables tables;
+  private final AtomicLong requests = new AtomicLong();
+  private final AtomicLong randomRuns = new AtomicLong();
+
+  /** For some nodes, the number of the last request to any node that they outlive. */
+  private final Map<String, Long> lifespans = new ConcurrentHashMap<>();
+
   private final CompactStore merged = CompactStore.build(List.of(), Workers.CALLER);
 
   /** By the catalog's version. */
@@ -117,16 +127,21 @@ public final class TestFederation implements Network, AutoCloseable {
           return CompletableFuture.completedFuture(
               (twin ? twins : shards).get(shard).view(version));
         };
-    fragments = FragmentService.start(this, views, replicas);
+    tables = new TestTables(views, () -> catalog.layout());
+    fragments = FragmentService.start(this, tables, replicas);
     KeyFilterService.start(this, views);
   }
 
-  /** Each request is answered by one of two replicas, which give their rows in different orders. */
+  /**
+   * Each request is answered by one of two replicas, which give their rows in different orders.
+   * Under random plans, every other query asks the stores' tables, which now and then refuse.
+   */
   public static TestFederation withUnlikeReplicas(Path folder, int... shardCounts) {
     TestFederation federation = new TestFederation(folder, shardCounts);
     for (int shard = 0; shard < federation.shards.size(); shard++) {
       federation.twins.add(ShardStore.open(folder.resolve("twin-" + shard)));
     }
+    federation.refuseParts(count -> count % 11 == 0 ? ErrorCode.VERSION_GONE : null);
     return federation;
   }
 
@@ -334,7 +349,27 @@ public final class TestFederation implements Network, AutoCloseable {
     return select(query, Endpoints.NONE, random);
   }
 
-  public List<List<Term>> select(Query query, Endpoints endpoints, RandomGenerator random) {
+  /** The same query in a cluster whose stores have tables. See {@link TestTables#placedIn}. */
+  public Query onTables(Query query) {
+    return query.replay(TestTables.placedIn(query.catalog()), query.deadline());
+  }
+
+  /** Gives the failure of each request for a part, by their count so far, or null to serve it. */
+  public void refuseParts(LongFunction<@Nullable ErrorCode> refusals) {
+    tables.refusals = refusals;
+  }
+
+  /** How many fragments have run on tables. */
+  public long servedByTables() {
+    return tables.served();
+  }
+
+  public List<List<Term>> select(Query given, Endpoints endpoints, RandomGenerator random) {
+    boolean asksTables = !twins.isEmpty() && Long.bitCount(randomRuns.incrementAndGet()) % 2 == 0;
+    Query query =
+        asksTables && given.transaction() == null && given.footprint() == null
+            ? onTables(given)
+            : given;
     QueryBlocks blocks = QueryBlocks.of(query.shape());
     int[] sizes = {1, 2, 3, 7, 64, 8192};
     int batchRows = sizes[random.nextInt(sizes.length)];
@@ -412,9 +447,15 @@ public final class TestFederation implements Network, AutoCloseable {
     down.add(node);
   }
 
+  /** Kills a node once so many more requests have been sent to any. */
+  public void killAfter(int more, String node) {
+    lifespans.put(node, requests.get() + more);
+  }
+
   /** Undoes {@link #kill} and {@link #pause}. */
   public void revive(String node) {
     down.remove(node);
+    lifespans.remove(node);
     silent.remove(node);
   }
 
@@ -444,7 +485,8 @@ public final class TestFederation implements Network, AutoCloseable {
   @Override
   public CompletableFuture<byte[]> call(
       String node, Service service, byte[] request, long timeoutMillis) {
-    if (down.contains(node)) {
+    if (requests.incrementAndGet() > lifespans.getOrDefault(node, Long.MAX_VALUE)
+        || down.contains(node)) {
       return CompletableFuture.failedFuture(
           new HindsightException(ErrorCode.NODE_UNREACHABLE, node + " is down"));
     }
@@ -467,6 +509,7 @@ public final class TestFederation implements Network, AutoCloseable {
     shards.forEach(ShardStore::close);
     twins.forEach(ShardStore::close);
     merged.close();
+    tables.close();
   }
 
   /** Keeps a result. */

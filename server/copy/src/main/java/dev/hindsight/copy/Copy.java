@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.table.Load;
@@ -52,6 +53,7 @@ final class Copy {
       ShardChange.of(List.of(ShardChange.EVERY_GRAPH), List.of(), List.of());
 
   final Path folder;
+  final CopyProfile profile;
   final StagedLoads loads = new StagedLoads(this);
   final CopyFiles files = new CopyFiles(this);
 
@@ -68,12 +70,24 @@ final class Copy {
   private long ownVersion;
   private volatile boolean hasDroppedTerms;
 
+  /** The last catalog whose version has a state. */
+  private volatile Catalog published;
+
+  /** The last version at which all of its scope was exact, or -1. */
+  private volatile long exactThrough = -1;
+
   /** Why it follows nothing any more. */
   private volatile @Nullable String ending;
 
   /** A copy with no tables yet. The callback runs under its lock. */
   Copy(CopyScope scope, Path folder, Catalog heard, Runnable onLag) {
+    this(scope, CopyProfile.ofGateway(), folder, heard, onLag);
+  }
+
+  Copy(CopyScope scope, CopyProfile profile, Path folder, Catalog heard, Runnable onLag) {
     this.scope = scope;
+    this.profile = profile;
+    published = heard;
     this.folder = folder;
     this.heard = heard;
     this.onLag = onLag;
@@ -102,6 +116,19 @@ final class Copy {
 
   ServingCopy.State at(long version) {
     return states.at(version);
+  }
+
+  Catalog published() {
+    return published;
+  }
+
+  long exactThrough() {
+    return exactThrough;
+  }
+
+  /** Those of a store's live shards whose subjects it holds. */
+  List<Shard> shardsOf(Layout layout, int store) {
+    return profile.keys().shardsOf(layout, store);
   }
 
   /** What it holds, or is fetching. */
@@ -142,7 +169,7 @@ final class Copy {
     }
     for (Store each : to.layout().stores()) {
       if ((stores & each.mask()) != 0
-          && to.layout().shardsOf(each.id()).stream()
+          && shardsOf(to.layout(), each.id()).stream()
               .anyMatch(shard -> to.lastCommit(shard.id()) > heard.version())) {
         Lag lag = lagOf(each.id());
         lag.stall();
@@ -176,7 +203,8 @@ final class Copy {
     Layout layout = after.layout();
     long written = 0;
     for (int shard : record.shards()) {
-      written |= 1L << layout.shard(shard).store();
+      written |=
+          profile.keys().contains(layout.shard(shard)) ? 1L << layout.shard(shard).store() : 0;
     }
     List<ShardBatch> carried = null;
     for (long rest = written & stores; rest != 0; rest &= rest - 1) {
@@ -209,10 +237,12 @@ final class Copy {
     }
   }
 
-  static List<ShardBatch> batchesOf(List<ShardBatch> carried, Layout layout, int store) {
+  /** Those of a write's batches that are of its share of a store. */
+  List<ShardBatch> batchesOf(List<ShardBatch> carried, Layout layout, int store) {
     List<ShardBatch> batches = new ArrayList<>(1);
     for (ShardBatch each : carried) {
-      if (layout.shard(each.shard()).store() == store) {
+      Shard shard = layout.shard(each.shard());
+      if (shard.store() == store && profile.keys().contains(shard)) {
         batches.add(each);
       }
     }
@@ -260,6 +290,7 @@ final class Copy {
     Lag lag = lags.get(id);
     if (lag == null) {
       lag = new Lag(Position.of(heard));
+      lag.isExact = true;
       lags.put(id, lag);
       onLag.run();
     }
@@ -270,6 +301,11 @@ final class Copy {
     CompactStore open = tables;
     if (open != null && !hasEnded()) {
       states.publish(heard.version(), open, ownVersion, coverage, shown);
+      published = heard;
+      if (lags.isEmpty()) {
+        exactThrough = heard.version();
+      }
+      profile.onPublish().run();
     }
   }
 
@@ -347,6 +383,7 @@ final class Copy {
   /** Has a lagging store fetched again. It stays exact for what it was, unless it was widening. */
   synchronized void refetch(int id) {
     stall(id);
+    requireNonNull(lags.get(id)).isExact = false;
     requireNonNull(lags.get(id)).position = null;
   }
 
@@ -384,6 +421,19 @@ final class Copy {
     Lag lag = requireNonNull(lags.get(id));
     lag.position = position;
     lag.failures = 0;
+    if (profile.isPart()
+        && lag.isExact
+        && !hasEnded()
+        && position.version() > heard.version() - RecentStates.VERSIONS_KEPT) {
+      states.publish(position.version(), requireNonNull(tables), ownVersion, scope, -1L);
+      exactThrough = Math.max(exactThrough, position.version());
+      profile.onPublish().run();
+    }
+  }
+
+  /** Whether it has been exact, and every store that lags is on its way from there. */
+  synchronized boolean isFollowing() {
+    return !hasEnded() && !isStuck() && lags.values().stream().allMatch(lag -> lag.isExact);
   }
 
   synchronized @Nullable Position position(int id) {

@@ -93,8 +93,14 @@ final class CopyBuilder {
     LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
     Position borrowed = peers.borrow(holders, expectedBytes, this::makeRoom);
     if (borrowed == null) {
-      pool.makeFor(copy, (long) (BUILDING_OVERHEAD * expectedBytes));
-      merge(urgent, expectedBytes);
+      copy.profile.merging().lock();
+      try {
+        copy.checkOpen();
+        pool.makeFor(copy, (long) (BUILDING_OVERHEAD * expectedBytes));
+        merge(urgent, expectedBytes);
+      } finally {
+        copy.profile.merging().unlock();
+      }
     } else {
       resumeFrom(borrowed);
     }
@@ -235,7 +241,7 @@ final class CopyBuilder {
   private Lent borrow(BorrowedSegments segments, int store, Predicate<Term> wanted) {
     Catalog catalog = snapshot();
     List<Shard> shards =
-        catalog.layout().shardsOf(store).stream()
+        copy.shardsOf(catalog.layout(), store).stream()
             .filter(shard -> catalog.lastCommit(shard.id()) > 0)
             .toList();
     return new Lent(

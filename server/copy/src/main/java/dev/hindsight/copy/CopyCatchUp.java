@@ -101,7 +101,7 @@ final class CopyCatchUp {
   private void pull(int store, Catalog through) {
     Position start = requireNonNull(copy.position(store));
     Map<Shard, Deque<Commit>> fetched = new HashMap<>();
-    for (Shard shard : through.layout().shardsOf(store)) {
+    for (Shard shard : copy.shardsOf(through.layout(), store)) {
       if (start.lastCommit(shard) < 0) {
         throw new HindsightException(
             ErrorCode.VERSION_GONE, "a shard was split while the copy was behind");

@@ -62,6 +62,7 @@ final class CopyMaintenance implements AutoCloseable {
   private final Network network;
   private final LedgerClient ledger;
   private final CopySettings settings;
+  final CopyProfile profile;
   private final ScopeAssigner placement;
   private final Path folder;
   private final ReplicaClient replicas;
@@ -101,6 +102,7 @@ final class CopyMaintenance implements AutoCloseable {
       Network network,
       LedgerClient ledger,
       CopySettings settings,
+      CopyProfile profile,
       ScopeAssigner placement,
       Path folder,
       HeldCopies held,
@@ -108,6 +110,7 @@ final class CopyMaintenance implements AutoCloseable {
     this.network = network;
     this.ledger = ledger;
     this.settings = settings;
+    this.profile = profile;
     this.placement = placement;
     this.folder = folder;
     this.held = held;
@@ -170,7 +173,9 @@ final class CopyMaintenance implements AutoCloseable {
       }
       if (!begun) {
         begun = true;
-        reopen();
+        if (!profile.isPart()) {
+          reopen();
+        }
       }
       boolean woken = asked && !wanted;
       if (asked) {
@@ -217,7 +222,7 @@ final class CopyMaintenance implements AutoCloseable {
   private void save() {
     Kept serving = held.current();
     try {
-      if (serving != null) {
+      if (serving != null && !profile.isPart()) {
         serving.copy().files.save(Files.getFileStore(folder).getUsableSpace());
       }
     } catch (IOException | HindsightException failure) {
@@ -270,7 +275,7 @@ final class CopyMaintenance implements AutoCloseable {
     Copy copy = serving.copy();
     copy.loads.expire();
     if (requireNonNull(copy.tables()).withoutReplaced(copy::bytes)
-        > 2 * held.peakBytes() - settings.limitBytes()) {
+        > 2 * held.peakBytes() - held.limitBytes()) {
       serving.builder().endAsOutgrown();
     }
     if (copy.hasEnded()) {
@@ -278,7 +283,7 @@ final class CopyMaintenance implements AutoCloseable {
       return;
     }
     startAlone(maintaining, copy, () -> maintain(serving));
-    if (copy.files.isDue()) {
+    if (!profile.isPart() && copy.files.isDue()) {
       startAlone(saving, copy, this::save);
     }
   }
@@ -315,7 +320,7 @@ final class CopyMaintenance implements AutoCloseable {
       return worn > bytes / BYTES_PER_WORN_BYTE;
     }
     return worn > Math.max(LEAST_WORN_BYTES, bytes / BYTES_PER_WORN_BYTE)
-        && bytes + CopyBuilder.BUILDING_OVERHEAD * bytes <= settings.limitBytes();
+        && bytes + CopyBuilder.BUILDING_OVERHEAD * bytes <= held.limitBytes();
   }
 
   /** Starts or stops a build, if the copy that is wanted is not the one at hand. */
@@ -378,7 +383,7 @@ final class CopyMaintenance implements AutoCloseable {
   private Kept begin(CopyScope scope, Path own) {
     return held.begin(
         heard -> {
-          Copy copy = new Copy(scope, own, heard, () -> timer.execute(this::catchUp));
+          Copy copy = new Copy(scope, profile, own, heard, () -> timer.execute(this::catchUp));
           CopyBuilder builder = new CopyBuilder(copy, network, ledger, held, threads);
           return new Kept(
               copy,

@@ -96,7 +96,7 @@ final class CopyRequests implements Network.Handler {
   private CompletableFuture<?> stage(List<ShardBatch> load, Kept serving, Catalog catalog) {
     List<CompletableFuture<?>> waits = new ArrayList<>();
     for (Store store : catalog.layout().stores()) {
-      List<ShardBatch> own = Copy.batchesOf(load, catalog.layout(), store.id());
+      List<ShardBatch> own = serving.copy().batchesOf(load, catalog.layout(), store.id());
       CopyScope current = serving.copy().current(store.id());
       CopyScope scope = current == null ? serving.copy().scope() : current;
       if (StagedLoads.hasFiles(own) && (scope.anyStores() & store.mask()) != 0) {

@@ -15,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The copy that is in service, its successor, and the memory that they share. For any thread. */
@@ -24,7 +25,7 @@ final class HeldCopies implements CommitListener, CopyMemoryPool {
   /** A copy, and what works on it. */
   record Kept(Copy copy, CopyBuilder builder, CopyCatchUp catchUp, Rescoping rescoping) {}
 
-  private final long limitBytes;
+  private final LongSupplier limit;
   private final Sizes sizes = new Sizes();
 
   /** Copies that have ended, and that queries may still be reading. */
@@ -37,7 +38,11 @@ final class HeldCopies implements CommitListener, CopyMemoryPool {
   private @Nullable Catalog heard;
 
   HeldCopies(long limitBytes) {
-    this.limitBytes = limitBytes;
+    this(() -> limitBytes);
+  }
+
+  HeldCopies(LongSupplier limit) {
+    this.limit = limit;
   }
 
   @Nullable Kept current() {
@@ -165,7 +170,7 @@ final class HeldCopies implements CommitListener, CopyMemoryPool {
 
   @Override
   public long limitBytes() {
-    return limitBytes;
+    return limit.getAsLong();
   }
 
   @Override
@@ -175,7 +180,7 @@ final class HeldCopies implements CommitListener, CopyMemoryPool {
 
   @Override
   public void makeFor(Copy copy, long bytes) {
-    long left = limitBytes - bytes;
+    long left = limitBytes() - bytes;
     Kept serving = current;
     if (serving != null && serving.copy != copy && serving.copy.bytes() > left) {
       retire(serving);

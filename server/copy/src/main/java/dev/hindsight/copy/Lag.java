@@ -51,6 +51,9 @@ final class Lag {
    */
   @Nullable CopyScope current;
 
+  /** Whether the copy holds just the commits up to the position. A borrowed one may hold more. */
+  boolean isExact;
+
   /** Whether a thread is working on it. */
   boolean claimed;
 

@@ -40,9 +40,13 @@ final class ReplicaClient {
     return onSome(
         shard,
         node -> {
+          ReplicaRequest pull = new ReplicaRequest.Pull(history, commit, List.of());
+          List<Commit> commits = Commit.pulled(ask(node, shard, pull));
+          if (!commits.isEmpty()) {
+            return commits;
+          }
           long applied = new Decoder(ask(node, shard, new ReplicaRequest.Probe())).number();
-          List<Commit> commits =
-              Commit.pulled(ask(node, shard, new ReplicaRequest.Pull(history, commit, List.of())));
+          commits = applied > commit ? Commit.pulled(ask(node, shard, pull)) : commits;
           if (commits.isEmpty()) {
             throw applied > commit
                 ? new HindsightException(

@@ -50,7 +50,9 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
       ScopeAssigner placement,
       Path folder) {
     held = new HeldCopies(settings.limitBytes());
-    maintenance = new CopyMaintenance(network, ledger, settings, placement, folder, held, threads);
+    maintenance =
+        new CopyMaintenance(
+            network, ledger, settings, CopyProfile.ofGateway(), placement, folder, held, threads);
     notices = new LoadNotices(network, gateways, settings);
   }
 

@@ -101,6 +101,11 @@ public final class Sizes {
     return bytes(catalog, scope, this::measure);
   }
 
+  /** What was last measured, in all. */
+  synchronized long measuredBytes() {
+    return (long) latest.values().stream().mapToDouble(Measure::real).sum();
+  }
+
   /** The scope that was last measured. */
   public synchronized CopyScope measuredScope() {
     return measuredScope;

@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.copy.parts.StoreTables;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.LeakCheck;
@@ -20,6 +22,7 @@ import dev.hindsight.query.ServingCopy;
 import dev.hindsight.replica.HeldSegments;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.storage.ShardView;
+import dev.hindsight.storage.ShardViews;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
@@ -33,8 +36,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -138,6 +143,8 @@ final class CopyCluster implements AutoCloseable {
   private final LeakCheck leaks = new LeakCheck();
   private final LocalNetworks networks = new LocalNetworks();
   private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+  private final Map<String, NettyNetwork> storeNetworks = new HashMap<>();
+  private final Map<String, LedgerClient> tableLedgers = new HashMap<>();
   private final Set<String> refusing = ConcurrentHashMap.newKeySet();
   final Path folder;
 
@@ -159,6 +166,7 @@ final class CopyCluster implements AutoCloseable {
             folder.resolve("ledger"), hub, hub.loops().next(), HUB, stores, layout, _ -> {}));
     for (String store : stores) {
       NettyNetwork network = networks.start(store);
+      storeNetworks.put(store, network);
       ReplicaServer replica =
           keep(
               ReplicaServer.start(
@@ -204,6 +212,27 @@ final class CopyCluster implements AutoCloseable {
     refusing.addAll(List.of(stores));
   }
 
+  /** The tables of a store's node, or of a new one. They stand before no shards. */
+  StoreTables tables(String node) {
+    Network network = storeNetworks.computeIfAbsent(node, networks::start);
+    LedgerClient ledger = keep(RemoteLedger.connect(network, HUB));
+    tableLedgers.put(node, ledger);
+    ShardViews none = (_, _, _, _) -> CompletableFuture.failedFuture(new IllegalStateException());
+    return keep(
+        StoreTables.start(
+            network,
+            ledger,
+            none,
+            Confinement.NONE,
+            (_, _) -> 64 << 20,
+            folder.resolve(node + "-tables")));
+  }
+
+  /** Has a node's tables hear of all commits so far. */
+  void catchUp(String node) {
+    tableLedgers.get(node).snapshot().join();
+  }
+
   Holder holder(String name, CopySettings settings) {
     return new Holder(name, settings, ScopeAssigner.everything(settings, GATEWAYS));
   }
@@ -221,8 +250,13 @@ final class CopyCluster implements AutoCloseable {
 
   /** The quads of a predicate that a state shows. */
   static Set<Quad> quads(ServingCopy.State state, Term predicate) {
+    return quads(state.open(-1L), predicate);
+  }
+
+  /** Those of a view, which it closes. */
+  static Set<Quad> quads(ShardView view, Term predicate) {
     Set<Quad> quads = new HashSet<>();
-    try (ShardView view = state.open(-1L)) {
+    try (view) {
       int id = view.find(predicate.bytes(), 0, predicate.bytes().length);
       ShardView.Cursor cursor = view.cursor();
       cursor.seekQuads(ShardView.ANY, id, ShardView.ANY, null);
@@ -240,7 +274,7 @@ final class CopyCluster implements AutoCloseable {
     return quads;
   }
 
-  private static void pause() {
+  static void pause() {
     assertFalse(Thread.currentThread().isInterrupted());
     Fiber.sleepNanos(5_000_000);
   }

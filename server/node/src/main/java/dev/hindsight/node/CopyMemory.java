@@ -6,6 +6,7 @@ import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import java.lang.management.ManagementFactory;
+import java.util.Set;
 
 /** What a gateway's serving copy may take, unless the operator says. */
 final class CopyMemory {
@@ -25,6 +26,10 @@ final class CopyMemory {
   /** Whether the node's replica leaves most of its memory to a copy. */
   static boolean coolsReplica(ClusterConfig config, NodeConfig self) {
     return config.tls() && self.has(Role.GATEWAY) && config.settings().copyMemory() == null;
+  }
+
+  static CopySettings settings(ClusterConfig config, NodeConfig self) {
+    return new CopySettings(limitBytes(config, self), Set.copyOf(config.settings().noCopy()));
   }
 
   static long limitBytes(ClusterConfig config, NodeConfig self) {

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 
-/** Counts how often queries open each shard. */
+/** Counts how often queries open each shard, or the tables of each part. */
 final class CountedViews implements ShardViews {
   private final ShardViews views;
   private final Map<Integer, LongAdder> opens = new ConcurrentHashMap<>();
@@ -22,6 +22,11 @@ final class CountedViews implements ShardViews {
       int shard, long history, long version, long lastCommit) {
     opens.computeIfAbsent(shard, _ -> new LongAdder()).increment();
     return views.open(shard, history, version, lastCommit);
+  }
+
+  @Override
+  public void served(int shard, long nanos) {
+    views.served(shard, nanos);
   }
 
   Map<Integer, Long> counts() {

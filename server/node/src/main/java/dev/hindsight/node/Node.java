@@ -1,9 +1,11 @@
 package dev.hindsight.node;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.ShardingSettings;
-import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.SegmentService;
+import dev.hindsight.copy.parts.PartPlacementLoop;
+import dev.hindsight.copy.parts.StoreTables;
 import dev.hindsight.copy.placement.PlacementLoop;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -55,7 +57,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -204,10 +205,28 @@ public final class Node {
     AddressWatch watch =
         keep(AddressWatch.start(self, network, ledger, config.namesWith(Role.LEDGER)));
     if (self.has(Role.PLANNER) && venue != Venue.STAGE) {
-      network.serve(
-          Service.SHARDING, keep(new ShardingLoop(config, network, ledger, watch::epoch)));
+      startSharding(network, ledger, watch);
     }
     return CompletableFuture.anyOf(watch.displaced(), network.knownLevel().outdated());
+  }
+
+  /** The planner that places shards also places the stores' tables. */
+  private void startSharding(Network network, LedgerClient ledger, AddressWatch watch) {
+    ShardingLoop sharding = keep(new ShardingLoop(config, network, ledger, watch::epoch));
+    network.serve(Service.SHARDING, sharding);
+    keep(
+        new PartPlacementLoop(
+            network,
+            ledger,
+            sharding::isInCharge,
+            sharding::replicaNodes,
+            new Confinement(config.settings().noCopy()),
+            zonesOf(Role.REPLICA)));
+  }
+
+  private Map<String, String> zonesOf(Role role) {
+    return config.nodesWith(role).stream()
+        .collect(Collectors.toMap(NodeConfig::name, node -> Objects.toString(node.zone(), "")));
   }
 
   /** Nothing else needs this port, so a node runs even if another program has it. */
@@ -300,9 +319,7 @@ public final class Node {
             ledger,
             config.namesWith(Role.PLANNER),
             config.namesWith(Role.GATEWAY),
-            config.nodesWith(Role.GATEWAY).stream()
-                .collect(
-                    Collectors.toMap(NodeConfig::name, node -> Objects.toString(node.zone(), ""))),
+            zonesOf(Role.GATEWAY),
             PlacementLoop.USUAL_ROUND));
     waits.add(() -> planner.ready().isDone() ? Stream.empty() : Stream.of("planner: replaying"));
   }
@@ -314,7 +331,16 @@ public final class Node {
     ReplicaServer replica =
         keep(ReplicaServer.start(folder, network, ledger, config.namesWith(Role.LEDGER)));
 
-    CountedViews counted = new CountedViews(replica);
+    StoreTables tables =
+        keep(
+            StoreTables.start(
+                network,
+                ledger,
+                replica,
+                new Confinement(config.settings().noCopy()),
+                new TableMemory(config, self),
+                folder.resolve("tables")));
+    CountedViews counted = new CountedViews(tables);
     FragmentService.start(network, counted, MemoryAccount.PROCESS, folder);
     reads = counted::counts;
     KeyFilterService.start(network, replica);
@@ -342,8 +368,7 @@ public final class Node {
             rootHash,
             config.tls() ? secrets::https : null,
             config.settings().policy(),
-            new CopySettings(
-                CopyMemory.limitBytes(config, self), Set.copyOf(config.settings().noCopy())));
+            CopyMemory.settings(config, self));
     gateway =
         keep(
             Gateway.start(

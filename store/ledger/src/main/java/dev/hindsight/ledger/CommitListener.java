@@ -18,6 +18,11 @@ public interface CommitListener {
    */
   void jumped(Catalog to);
 
+  /** Whether changes should be pushed as they happen, since this node takes few snapshots. */
+  default boolean isEager() {
+    return false;
+  }
+
   /** A commit whose record does not list all that it touches. It counts as a jump, by default. */
   default void changedVaguely(CommitRecord record, Catalog after) {
     jumped(after);

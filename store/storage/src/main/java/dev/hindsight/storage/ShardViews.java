@@ -13,4 +13,7 @@ public interface ShardViews {
    */
   CompletableFuture<? extends ShardView> open(
       int shard, long history, long version, long lastCommit);
+
+  /** Hears that a fragment has ended, and for how long it computed. */
+  default void served(int shard, long nanos) {}
 }

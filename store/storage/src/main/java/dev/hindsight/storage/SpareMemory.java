@@ -6,9 +6,10 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** Asks Linux whether the machine has memory that nobody needs. */
-final class SpareMemory {
+public final class SpareMemory {
   private static final Path SOURCE = Path.of("/proc/meminfo");
 
   /** A copy is never given back, and the next loads' tables grow with shards, not with machines. */
@@ -21,9 +22,25 @@ final class SpareMemory {
     if (!Files.isReadable(SOURCE)) {
       return false;
     }
-    long allowed =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return has(bytes, Files.readAllLines(SOURCE), allowed);
+    return has(bytes, Files.readAllLines(SOURCE), allowedBytes());
+  }
+
+  /**
+   * What the machine has left. Nothing if that is not known, or a container has a limit of its own.
+   */
+  public static OptionalLong availableBytes() {
+    try {
+      List<String> figures = Files.readAllLines(SOURCE);
+      return allowedBytes() >= figure(figures, "MemTotal:")
+          ? OptionalLong.of(figure(figures, "MemAvailable:"))
+          : OptionalLong.empty();
+    } catch (IOException _) {
+      return OptionalLong.empty();
+    }
+  }
+
+  private static long allowedBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /** In a container with a limit of its own, the machine's figures say nothing. */

@@ -247,9 +247,15 @@ final class Attempt {
   private void stage(SplitWrite split, WriteId id, Catalog catalog, List<ShardBatch> carried) {
     Staging staging = new Staging(shared.network, timers, split, id, limits());
     CompletableFuture<List<Holder>> staged = staging.start();
-    if (carried.stream().anyMatch(part -> part.batch().hasFiles())) {
+    List<ShardBatch> files = split.files();
+    if (!files.isEmpty()) {
       long spareMillis = Math.max(0, lastCopyMillis - timers.nowMillis());
-      CompletableFuture<?> expected = shared.copies.expect(carried, spareMillis);
+      CompletableFuture<?> expected =
+          CompletableFuture.allOf(
+              shared.copies.expectAtStores(catalog, files, spareMillis),
+              carried.stream().anyMatch(part -> part.batch().hasFiles())
+                  ? shared.copies.expect(carried, spareMillis)
+                  : CompletableFuture.completedFuture(null));
       staged = staged.thenCompose(holders -> expected.thenApply(_ -> holders));
     }
     staged

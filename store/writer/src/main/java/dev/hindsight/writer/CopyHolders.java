@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.writer.protocol.ShardBatch;
@@ -23,6 +24,12 @@ public interface CopyHolders {
    * time, and never fails.
    */
   default CompletableFuture<?> expect(List<ShardBatch> load, long mostMillis) {
+    return CompletableFuture.completedFuture(null);
+  }
+
+  /** Lets the holders of the stores' own tables do so too. The load may be of any store. */
+  default CompletableFuture<?> expectAtStores(
+      Catalog catalog, List<ShardBatch> load, long mostMillis) {
     return CompletableFuture.completedFuture(null);
   }
 }

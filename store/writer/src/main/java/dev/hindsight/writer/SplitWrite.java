@@ -384,6 +384,22 @@ final class SplitWrite {
     return bytes <= MOST_CARRIED_BYTES ? carried : List.of();
   }
 
+  /** Batches that name the write's files, and have none of its quads. */
+  List<ShardBatch> files() {
+    List<ShardBatch> files = new ArrayList<>(0);
+    drafts.forEach(
+        (shard, draft) -> {
+          if (!draft.subtracted.isEmpty() || !draft.added.isEmpty()) {
+            files.add(
+                new ShardBatch(
+                    shard,
+                    new WritePart(
+                        new byte[0], List.copyOf(draft.subtracted), List.copyOf(draft.added))));
+          }
+        });
+    return files;
+  }
+
   /** Whether these batches are the whole write, so that it needs no staging. */
   boolean fitsInRecord(List<ShardBatch> carried) {
     return !carried.isEmpty()

@@ -57,6 +57,8 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final Set<Feature> NEED_OWN_CLUSTER =
       EnumSet.range(Feature.STREAMS, Feature.UPGRADE);
 
+  private static final Set<Feature> NOT_IN_ALL = Set.of(Feature.JOINS, Feature.TABLES);
+
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
 
@@ -103,7 +105,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins and tables.")
   private @Nullable List<String> features;
 
   @Option(
@@ -130,6 +132,9 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(names = "--copy-memory", paramLabel = "SIZE", description = "As for cluster up.")
   private @Nullable String copyMemory;
+
+  @Option(names = "--table-memory", paramLabel = "SIZE", description = "As for cluster up.")
+  private @Nullable String tableMemory;
 
   @Option(names = "--no-copy", paramLabel = "STORE", description = "As for cluster up.")
   private @Nullable List<String> uncopied;
@@ -203,6 +208,9 @@ public final class FaultsCommand implements Callable<Integer> {
         urls == null || Collections.disjoint(features(), NEED_OWN_CLUSTER),
         "with --url, there can be no streams, rollbacks, standby, splits or upgrade");
     require(stores.size() > 1 || !features().contains(Feature.STREAMS), "streams needs two stores");
+    require(
+        urls != null || shards > 1 || !features().contains(Feature.TABLES),
+        "tables needs two shards");
     List<Fault> kinds = kinds();
     Path folder =
         out == null ? Files.createTempDirectory("hindsight-faults-") : Files.createDirectories(out);
@@ -247,7 +255,9 @@ public final class FaultsCommand implements Callable<Integer> {
           EnumSet.complementOf(EnumSet.of(Feature.UPGRADE)).stream()
               .filter(
                   feature ->
-                      name.equals("all") ? feature != Feature.JOINS : name.equals(feature.label()))
+                      name.equals("all")
+                          ? !NOT_IN_ALL.contains(feature)
+                          : name.equals(feature.label()))
               .toList();
       require(!named.isEmpty(), "there is no feature '" + name + "'; see --help");
       chosen.addAll(named);
@@ -300,6 +310,9 @@ public final class FaultsCommand implements Callable<Integer> {
                 "--loops=replica=1"));
     if (copyMemory != null) {
       options.add("--copy-memory=" + copyMemory);
+    }
+    if (tableMemory != null) {
+      options.add("--table-memory=" + tableMemory);
     }
     setting().uncopied().forEach(store -> options.add("--no-copy=" + store));
     if (javaOptions != null) {

@@ -142,6 +142,14 @@ public final class Delivered implements AutoCloseable {
     }
   }
 
+  /**
+   * Prepares for the rows of several shards. Each applies a LIMIT for itself, so all are needed.
+   */
+  public void expectSeveral() {
+    noteKept();
+    allowed = NO_LIMIT;
+  }
+
   /** Whether every row has been noted. */
   public boolean isComplete() {
     return taken != null;

@@ -28,6 +28,7 @@ public final class FragmentRequests {
   /**
    * What an OPEN says before its fragment.
    *
+   * @param shard its id, or the number of a part whose tables stand for several
    * @param history the name of the one that the version is of
    * @param quietEntries a pattern with more matches ends the page, and is announced before it is
    *     read
@@ -88,6 +89,27 @@ public final class FragmentRequests {
     for (int index : fragment.parameters()) {
       out.term(parameters.apply(index));
     }
+  }
+
+  /** An OPEN like another, for a shard. */
+  public static byte[] readdressed(byte[] open, int shard, long lastCommit, long millisLeft) {
+    Decoder in = new Decoder(open);
+    in.natural();
+    Header was = Header.read(in);
+    Header header =
+        new Header(
+            shard,
+            was.history,
+            was.version,
+            lastCommit,
+            was.pageRows,
+            was.quietEntries,
+            millisLeft,
+            was.nowMillis,
+            was.footprint,
+            was.longClient);
+    int rest = was.write(new Encoder()).size();
+    return header.write(new Encoder()).raw(open, rest, open.length - rest).toBytes();
   }
 
   public static byte[] next(long cursor, int pageRows) {

@@ -158,6 +158,7 @@ public final class FragmentService implements Network.Handler {
           } catch (RuntimeException failure) {
             first.fail(failure);
           }
+          shards.served(header.shard(), Fiber.usedNanos());
           return first;
         });
     return reply;

@@ -42,6 +42,7 @@ public final class Page {
   private final long announced;
   private final long micros;
   private @Nullable BitSet dropped;
+  private boolean isContinued;
 
   public Page(byte[] reply) {
     in = new Decoder(reply);
@@ -60,7 +61,12 @@ public final class Page {
   }
 
   public boolean isLast() {
-    return cursor == 0;
+    return cursor == 0 && !isContinued;
+  }
+
+  /** Notes that pages of other shards follow it in the same call. */
+  public void markContinued() {
+    isContinued = true;
   }
 
   public long cursor() {

@@ -69,7 +69,7 @@ final class LongAnswer {
     JoinTable table = new JoinTable(remote.tableSlots);
     for (int i = 0; wanted && i < firstPages.size(); i++) {
       Sent sent = calls.get(i);
-      long earlierStores = (1L << sent.call().shard().store()) - 1;
+      long earlierStores = (1L << sent.call().store()) - 1;
       Deque<Page> pages = new ArrayDeque<>(firstPages.set(i, List.of()));
       for (int rows = remote.firstPageRows(run); wanted && !pages.isEmpty(); ) {
         Page page = pages.removeFirst();

@@ -126,6 +126,8 @@ public final class QueryEngine {
   public Map<String, Number> metrics() {
     Map<String, Number> all = new HashMap<>(totals.metrics());
     all.put("hindsight_work_packets_total", federation.selector().packets());
+    all.put("hindsight_table_answers_total", federation.selector().partAnswers.sum());
+    all.put("hindsight_table_fallbacks_total", federation.selector().partFallbacks.sum());
     all.put("hindsight_work_whole_star_runs_total", wholeStarRuns.sum());
     all.put("hindsight_memory_held_bytes", MemoryAccount.PROCESS.heldBytes());
     return all;

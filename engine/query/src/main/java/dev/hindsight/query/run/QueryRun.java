@@ -19,6 +19,7 @@ import dev.hindsight.query.plan.Lookup;
 import dev.hindsight.query.plan.Sources;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.query.prune.Colocations;
+import dev.hindsight.query.prune.ShardRouter;
 import dev.hindsight.query.prune.SharedSubjects;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Computation;
@@ -76,7 +77,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private final Budget budget;
   private final ResultSink sink;
 
-  private final List<ShardCall> calls = new ArrayList<>();
+  private final List<StoreCall> calls = new ArrayList<>();
   private @Nullable ListWatch watch;
   private @Nullable Sources sources;
   private Colocations.Proofs proofs = Colocations.Proofs.NONE;
@@ -101,6 +102,10 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private boolean disturbed;
   private boolean detoured;
   private long stores;
+
+  /** The mask of the stores whose tables have failed it. */
+  private long avoidedTables;
+
   private long resultRows;
   private long requests;
   private long rounds;
@@ -318,13 +323,39 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   /** Notes a call, to be sent with its round and closed with the run. */
   void opened(ShardCall call, Shard shard, long keyTerms) {
     if (calls.size() >= 256 && Integer.bitCount(calls.size()) == 1) {
-      calls.removeIf(ShardCall::isFinished);
+      calls.removeIf(StoreCall::isFinished);
     }
     calls.add(call);
     unsent.add(call);
     openCalls++;
     reads(shard);
     keys += keyTerms;
+  }
+
+  /** Notes a call that sends nothing of its own. */
+  void closeWith(StoreCall call) {
+    calls.add(call);
+  }
+
+  /** Where the keys of some shards go. */
+  List<Destination> destinations(List<ShardRouter.Target> targets) {
+    return federation.selector().view().parts().destinations(this, targets);
+  }
+
+  void avoidTablesOf(int store) {
+    avoidedTables |= 1L << store;
+  }
+
+  boolean avoidsTablesOf(int store) {
+    return (avoidedTables >>> store & 1) != 0;
+  }
+
+  /**
+   * Notes that shards are asked in place of a part. The further requests are not the plan's fault.
+   */
+  void passedOverTables() {
+    federation.selector().partFallbacks.increment();
+    detoured();
   }
 
   void callEnded() {
@@ -500,7 +531,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   @Override
   public void close() {
     releaseMemory();
-    calls.forEach(ShardCall::close);
+    calls.forEach(StoreCall::close);
     releaseStrangers();
     view().close();
   }

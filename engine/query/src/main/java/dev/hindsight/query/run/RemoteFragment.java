@@ -2,7 +2,6 @@ package dev.hindsight.query.run;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
@@ -13,7 +12,6 @@ import dev.hindsight.operators.fragment.Fragment;
 import dev.hindsight.operators.fragment.FragmentRequests;
 import dev.hindsight.operators.fragment.Page;
 import dev.hindsight.query.plan.Leaves;
-import dev.hindsight.query.prune.ShardRouter;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +33,7 @@ final class RemoteFragment {
   /**
    * A request, the numbers of its keys, and whether rows like its own may come from another store.
    */
-  record Sent(ShardCall call, int[] keys, boolean overlaps) {}
+  record Sent(StoreCall call, int[] keys, boolean overlaps) {}
 
   final Leaves.Dispatch dispatch;
 
@@ -70,15 +68,15 @@ final class RemoteFragment {
   void send(
       QueryRun run,
       TupleSet tuples,
-      ShardRouter.Target target,
+      Destination target,
       boolean overlaps,
       long quiet,
       List<Sent> into) {
     Catalog catalog = run.query().catalog();
-    Shard shard = target.shard();
+
     Footprint footprint = run.footprint();
     if (footprint != null) {
-      footprint.ask(shard.store());
+      footprint.ask(target.store());
     }
     int width = fragment.keys().length;
     Slice slice = new Slice();
@@ -103,10 +101,10 @@ final class RemoteFragment {
       FragmentRequests.open(
           head,
           new FragmentRequests.Header(
-              shard.id(),
+              target.number(),
               catalog.timeline().name(),
               catalog.version(),
-              catalog.lastCommit(shard.id()),
+              target.lastCommit(catalog),
               firstPageRows(run),
               quiet,
               run.query().deadline().remainingMillis(),
@@ -122,7 +120,7 @@ final class RemoteFragment {
       Encoder.SPARES.giveBack(keys);
       into.add(
           new Sent(
-              new ShardCall(run, shard, fragment, request, (long) width * numbers.length),
+              StoreCall.open(run, target, fragment, request, (long) width * numbers.length),
               numbers,
               overlaps));
     }

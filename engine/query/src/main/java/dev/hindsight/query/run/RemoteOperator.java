@@ -2,6 +2,7 @@ package dev.hindsight.query.run;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.JoinTable;
 import dev.hindsight.operators.Operator;
@@ -240,19 +241,19 @@ final class RemoteOperator implements Operator {
               run.federation().filters(),
               covers);
 
-      send(run, memory, targets, quiet);
+      send(run, memory, run.destinations(targets), quiet);
     }
     return numbers;
   }
 
-  private void send(QueryRun run, Memory memory, List<ShardRouter.Target> targets, long quiet) {
+  private void send(QueryRun run, Memory memory, List<Destination> targets, long quiet) {
     boolean overlaps =
         !fragment.distinct()
             && !dispatch.subjects().areDisjoint()
             && targets.size() > 1
-            && targets.getFirst().shard().store() != targets.getLast().shard().store();
+            && targets.getFirst().store() != targets.getLast().store();
     long ofEach = remote.quietEntries(run, quiet, targets.size());
-    for (ShardRouter.Target target : targets) {
+    for (Destination target : targets) {
       remote.send(run, memory.keys, target, overlaps, ofEach, memory.pending);
     }
   }
@@ -270,7 +271,9 @@ final class RemoteOperator implements Operator {
       overlaps |= sent.overlaps();
       answering += total > before ? 1 : 0;
       if (pages.get(i).size() == 1 && pages.get(i).getFirst().entries() == 0 && total == before) {
-        router.wasted(run.query(), run.federation().filters(), sent.call().shard());
+        for (Shard shard : sent.call().shards()) {
+          router.wasted(run.query(), run.federation().filters(), shard);
+        }
       }
     }
     StepCounts counts = overlaps && answering > 1 ? new StepCounts(run, dispatch) : null;
@@ -317,7 +320,7 @@ final class RemoteOperator implements Operator {
     int[] rowsByStore = new int[Long.SIZE - Long.numberOfLeadingZeros(dispatch.stores())];
     for (int i = 0; i < calls.size(); i++) {
       for (Page page : pages.get(i)) {
-        rowsByStore[calls.get(i).call().shard().store()] += page.rows();
+        rowsByStore[calls.get(i).call().store()] += page.rows();
       }
     }
     int covering = -1;

@@ -1,5 +1,7 @@
 package dev.hindsight.query.run;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Time;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A loop keeps to one replica while that answers, so that its requests share packets. It turns
  * to another when its own is silent, has failed, has long been slow, or has a much longer queue. A
  * mirror is used only when no replica at home is well, and then only as fast as it answers.
+ *
+ * <p>The holders of a part may be many, and are there to share its load. So a loop takes the
+ * nearest in turn.
  */
 final class ReplicaSelector {
   private static final long SILENT_NANOS = 8_000_000;
@@ -56,6 +61,9 @@ final class ReplicaSelector {
 
   /** Saving a packet is worth a round trip that is this much longer, but not one to a far zone. */
   private static final double PACKET_NANOS = 2_000_000;
+
+  /** A holder that has been silent for so long is not just busy. */
+  static final long OVERDUE_NANOS = 400_000_000;
 
   /** Each request earns this share of a hedge, up to a burst. */
   private static final double HEDGE_SHARE = 0.05;
@@ -114,6 +122,11 @@ final class ReplicaSelector {
                   : typicalNanos / step;
     }
 
+    /** About the median time of its requests, or 0. */
+    long typicalNanos() {
+      return (long) typicalNanos;
+    }
+
     /** For how long it has owed a reply and sent none. */
     long silenceNanos(long now) {
       return inFlight.get() == 0 ? 0 : now - heardNanos;
@@ -142,6 +155,12 @@ final class ReplicaSelector {
     /** The mask of replicas that have long been much slower than another. */
     private long slow;
 
+    /** Whether the near ones are asked in turn. */
+    private boolean takeTurns;
+
+    /** Of a part's holders, until when each is taken to lack the tables. */
+    private long @Nullable [] lackingUntilNanos;
+
     Holders(Node[] nodes, int near, int home) {
       this.near = near;
       this.nodes = nodes;
@@ -150,6 +169,29 @@ final class ReplicaSelector {
 
     Node[] nodes() {
       return nodes;
+    }
+
+    /** Notes that a holder of a part is down, or has no current tables. */
+    void lacksTables(int holder, long now) {
+      requireNonNull(lackingUntilNanos)[holder] = now + FAILED_NANOS;
+    }
+
+    private boolean isLacking(int holder, long now) {
+      return lackingUntilNanos != null && now - lackingUntilNanos[holder] < 0;
+    }
+
+    /** A busy holder counts, since the shards would need more requests for the same work. */
+    boolean hasAnyToAsk(long now) {
+      for (int i = 0; i < nodes.length; i++) {
+        if (!isLacking(i, now) && nodes[i].silenceNanos(now) <= OVERDUE_NANOS) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private long penalty(int replica, long now) {
+      return nodes[replica].penalty(now) + (isLacking(replica, now) ? FAILED_PENALTY : 0);
     }
 
     /** The mask of those that a shard no longer has. */
@@ -165,15 +207,17 @@ final class ReplicaSelector {
       if (excluded == 0 && ++requests % REQUESTS_PER_PROBE == 0) {
         judgeSpeeds();
         int probed = Math.floorMod(requests / REQUESTS_PER_PROBE, nodes.length);
-        if (nodes[probed].penalty(now) <= LOYALTY) {
+        if (penalty(probed, now) <= LOYALTY) {
           return probed;
         }
       }
       int best = -1;
       long lowest = Long.MAX_VALUE;
-      for (int i = 0; i < nodes.length && lowest > LOYALTY; i++) {
+      int first = takeTurns ? Math.floorMod(requests, near) : 0;
+      for (int place = 0; place < nodes.length && lowest > LOYALTY; place++) {
+        int i = place < near ? (first + place) % near : place;
         long penalty =
-            nodes[i].penalty(now) + (i == 0 ? 0 : LOYALTY) + (slow >>> i & 1) * SLOW_PENALTY;
+            penalty(i, now) + (place == 0 ? 0 : LOYALTY) + (slow >>> i & 1) * SLOW_PENALTY;
         if (i >= home) {
           penalty +=
               nodes[i].inFlight.get() < MIRROR_IN_FLIGHT ? MIRROR_PENALTY : FAILED_PENALTY / 2;
@@ -193,10 +237,10 @@ final class ReplicaSelector {
     long asGoodAs(int best, long now) {
       long mask = 1L << best;
       if (requests % REQUESTS_PER_PROBE != 0) {
-        long most = Math.min(nodes[best].penalty(now), SLOW_PENALTY - 1) + LOYALTY;
+        long most = Math.min(penalty(best, now), SLOW_PENALTY - 1) + LOYALTY;
         double farthest = nodes[best].quickestNanos + PACKET_NANOS;
         for (int i = 0; i < near; i++) {
-          boolean good = nodes[i].penalty(now) <= most && nodes[i].quickestNanos <= farthest;
+          boolean good = penalty(i, now) <= most && nodes[i].quickestNanos <= farthest;
           mask |= good && (slow >>> i & 1) == 0 ? 1L << i : 0;
         }
       }
@@ -234,6 +278,7 @@ final class ReplicaSelector {
     private @Nullable Holders[] byShard = new Holders[0];
     private final List<Node> withPackets = new ArrayList<>();
     private final LongAdder packets;
+    private final PartRoutes parts = new PartRoutes(this);
     private long epoch = -1;
     private double hedges = HEDGE_BURST;
 
@@ -243,8 +288,28 @@ final class ReplicaSelector {
       this.preference = preference;
     }
 
-    Holders replicas(Layout layout, Shard shard) {
+    PartRoutes parts() {
+      return parts;
+    }
+
+    /** Each call earns a share of a hedge. */
+    void called() {
       hedges = Math.min(HEDGE_BURST, hedges + HEDGE_SHARE);
+    }
+
+    /** The nodes that serve a part, which begins with a shard. */
+    Holders holders(List<String> serving, Shard first) {
+      List<String> names = new ArrayList<>(serving);
+      boolean together = rotate(names, first);
+      names.sort(nearestFirst());
+      Holders holders = holders(names, List.of());
+      holders.takeTurns = !together;
+      holders.lackingUntilNanos = new long[holders.nodes.length];
+      Arrays.fill(holders.lackingUntilNanos, Time.nanos());
+      return holders;
+    }
+
+    Holders replicas(Layout layout, Shard shard) {
       if (layout.epoch() != epoch) {
         epoch = layout.epoch();
         byShard = new Holders[layout.shards().size()];
@@ -305,12 +370,7 @@ final class ReplicaSelector {
      * Each replica in use costs a connection and probes, so of many, only the voters and a few are.
      */
     private List<String> nearest(List<String> replicas, Shard shard) {
-      List<String> sorted =
-          replicas.stream()
-              .sorted(
-                  Comparator.comparingInt(network::distance)
-                      .thenComparing(name -> !name.equals(network.self())))
-              .toList();
+      List<String> sorted = replicas.stream().sorted(nearestFirst()).toList();
       return Stream.concat(
               sorted.stream().limit(NEAREST_REPLICAS),
               sorted.stream().filter(shard.voters()::contains))
@@ -326,13 +386,28 @@ final class ReplicaSelector {
           .forEach(
               follower ->
                   (follower.hostStore() == shard.store() ? home : mirrors).add(follower.node()));
-      // Replicas on one machine share its cores, so spreading over them only keeps more caches
-      // cold.
-      boolean together = home.stream().allMatch(network::sharesMachine);
-      Collections.rotate(
-          home, together ? (shard.id() * 0x9E3779B9) >>> 16 : preference + shard.id());
+      rotate(home, shard);
       Collections.rotate(mirrors, preference);
-      List<String> near = nearest(home, shard);
+      return holders(nearest(home, shard), mirrors);
+    }
+
+    private Comparator<String> nearestFirst() {
+      return Comparator.comparingInt(network::distance)
+          .thenComparing(name -> !name.equals(network.self()));
+    }
+
+    /**
+     * Puts this loop's own choice first, and says whether all are on this machine. Those share its
+     * cores, so all loops choose alike: spreading over them only keeps more caches cold.
+     */
+    private boolean rotate(List<String> names, Shard shard) {
+      boolean together = names.stream().allMatch(network::sharesMachine);
+      Collections.rotate(
+          names, together ? (shard.id() * 0x9E3779B9) >>> 16 : preference + shard.id());
+      return together;
+    }
+
+    private Holders holders(List<String> near, List<String> mirrors) {
       int least = network.distance(near.getFirst());
       return new Holders(
           Stream.concat(near.stream(), mirrors.stream())
@@ -349,6 +424,12 @@ final class ReplicaSelector {
   }
 
   private final LongAdder packets = new LongAdder();
+
+  /** The fragments that the holders of parts have answered. */
+  final LongAdder partAnswers = new LongAdder();
+
+  /** Those that shards answered although their part was in service. */
+  final LongAdder partFallbacks = new LongAdder();
 
   @SuppressWarnings("ThreadLocalUsage") // One process may hold several engines.
   private final ThreadLocal<View> views;

@@ -31,12 +31,22 @@ import org.jspecify.annotations.Nullable;
  * from the one that answers first. If that one fails or falls silent midway, another starts afresh,
  * and the rows that have been {@link Delivered} are left out. If all fail, it looks whether the
  * shard has moved since the query's snapshot.
+ *
+ * <p>The holders of a part's tables are asked in the same way, but given up soon, since a {@link
+ * PartCall} can turn to the shards.
  */
-final class ShardCall {
+final class ShardCall implements StoreCall {
   private static final long HEDGE_NANOS = 20_000_000;
 
+  /**
+   * A holder is hedged once it takes twice its usual time, but never before it would end a page.
+   */
+  private static final long LEAST_HEDGE_NANOS = 6_000_000;
+
+  private static final int MOST_HOLDERS_TRIED = 3;
+
   /** Once its replicas have been silent for this long, a hedge needs no budget. */
-  private static final long OVERDUE_NANOS = 400_000_000;
+  private static final long OVERDUE_NANOS = ReplicaSelector.OVERDUE_NANOS;
 
   /** Once a page has been wanted for this long, replicas that have failed are not asked again. */
   private static final long RETRY_NANOS = 4_000_000_000L;
@@ -69,11 +79,19 @@ final class ShardCall {
     }
   }
 
+  /** No holder of a part will give the next page. */
+  static final class Unserved extends RuntimeException {
+    Unserved() {
+      super(null, null, false, false);
+    }
+  }
+
   /** A request to the replica of that index, for its first page or for its next. */
   private record Attempt(int replica, boolean opens, CompletableFuture<byte[]> reply) {}
 
   private final QueryRun run;
   private final Shard shard;
+  private final boolean isOfPart;
   private final Fragment fragment;
   private final byte[] request;
   private final ReplicaSelector.View view;
@@ -112,15 +130,27 @@ final class ShardCall {
 
   private @Nullable HindsightException lastFailure;
 
-  ShardCall(QueryRun run, Shard shard, Fragment fragment, byte[] request, long keyTerms) {
-
+  /**
+   * Notes the call with its run.
+   *
+   * @param holders those of a part that has the shard, or null to ask the shard's replicas
+   */
+  ShardCall(
+      QueryRun run,
+      Shard shard,
+      ReplicaSelector.@Nullable Holders holders,
+      Fragment fragment,
+      byte[] request,
+      long keyTerms) {
+    isOfPart = holders != null;
     this.run = run;
     this.shard = shard;
     this.fragment = fragment;
     this.request = request;
     arrived = new ArrivedPages(run.account());
     view = run.federation().selector().view();
-    replicas = view.replicas(run.query().catalog().layout(), shard);
+    view.called();
+    replicas = holders != null ? holders : view.replicas(run.query().catalog().layout(), shard);
     // A long query's requests give way at a replica, so their time says nothing of its capacity.
     if (!Fiber.isLong()) {
       if (run.query().congestion().asks(storeName(), run::sendRound, this::explain)) {
@@ -133,7 +163,9 @@ final class ShardCall {
   }
 
   private HindsightException explain(HindsightException refusal) {
-    return Arrays.stream(replicas.nodes()).allMatch(this::isSilent) ? silent() : refusal;
+    return !isOfPart && Arrays.stream(replicas.nodes()).allMatch(this::isSilent)
+        ? silent()
+        : refusal;
   }
 
   private boolean isSilent(ReplicaSelector.Node node) {
@@ -161,16 +193,18 @@ final class ShardCall {
     }
   }
 
-  Shard shard() {
-    return shard;
+  @Override
+  public List<Shard> shards() {
+    return List.of(shard);
   }
 
-  boolean isFinished() {
+  @Override
+  public boolean isFinished() {
     return finished;
   }
 
-  /** Asks for the next page ahead of need. */
-  void readAhead(int rows) {
+  @Override
+  public void readAhead(int rows) {
     if (cursor != 0) {
       run.requested();
       byte[] next = FragmentRequests.next(cursor, rows);
@@ -179,8 +213,8 @@ final class ShardCall {
     }
   }
 
-  /** Waits for the first page, or the next. */
-  Page page(int rows) {
+  @Override
+  public Page page(int rows) {
     readAhead(rows);
     run.needsReply();
     if (chosen >= 0) {
@@ -208,7 +242,7 @@ final class ShardCall {
 
       // A pause may end, so silent replicas get most of the query's time.
       long spareNanos = leftNanos() - (now - wantedNanos) / WAITED_PER_LEFT;
-      if (spareNanos <= 0 && awaited().allMatch(this::isSilent)) {
+      if (!isOfPart && spareNanos <= 0 && awaited().allMatch(this::isSilent)) {
         throw silent();
       }
       run.query().deadline().check();
@@ -222,16 +256,36 @@ final class ShardCall {
     }
   }
 
-  /** Ends a call whose other rows are not wanted, once those taken are known to fit together. */
-  void stop() {
-    while (!finished && delivered != null && !delivered.isBorneOut()) {
+  /** Whether the rows that have been taken are known to fit together. */
+  boolean isBorneOut() {
+    return finished || delivered == null || delivered.isBorneOut();
+  }
+
+  /** Whether a replica has taken over from one that had given pages. */
+  boolean hasRestarted() {
+    return restarts > 0;
+  }
+
+  /**
+   * Ends the call, and leaves what is known of its rows, if it had any, for the caller to close.
+   */
+  @Nullable Delivered handOver() {
+    Delivered taken = delivered;
+    delivered = null;
+    close();
+    return taken;
+  }
+
+  @Override
+  public void stop() {
+    while (!isBorneOut()) {
       page(run.federation().limits().pageRows());
     }
     close();
   }
 
-  /** Stops whatever replicas still do or hold for this call. */
-  void close() {
+  @Override
+  public void close() {
     finish();
     if (cursor != 0) {
       release(chosen, cursor);
@@ -274,21 +328,36 @@ final class ShardCall {
   }
 
   private long patienceNanos() {
-    long least = Fiber.isLong() ? OVERDUE_NANOS / 2 : HEDGE_NANOS;
+    long least = Fiber.isLong() ? OVERDUE_NANOS / 2 : usualPatienceNanos();
     return Math.min(least + (sentNanos - startNanos) / 4, MOST_PATIENCE_NANOS);
   }
 
+  private long usualPatienceNanos() {
+    if (!isOfPart || chosen >= 0 || attempts.size() != 1) {
+      return HEDGE_NANOS;
+    }
+    long typical = replicas.nodes()[attempts.getFirst().replica].typicalNanos();
+    return Math.clamp(2 * typical, LEAST_HEDGE_NANOS, HEDGE_NANOS);
+  }
+
+  private boolean hasOthers() {
+    return Long.bitCount(tried | gone)
+        < Math.min(replicas.nodes().length, isOfPart ? MOST_HOLDERS_TRIED : Long.SIZE);
+  }
+
   private void hedge(long now, long patience) {
-    disturbed();
+    if (patience >= HEDGE_NANOS) {
+      disturbed();
+    }
     boolean worthIt =
         chosen < 0
             || (restarts < MOST_RESTARTS / 2
                 && requireNonNull(delivered).isComplete()
                 && replicas.nodes()[chosen].silenceNanos(now) > patience / 2);
-    if (worthIt
-        && Long.bitCount(tried | gone) < replicas.nodes().length
-        && (view.takeHedge() || isUnheard(now))) {
+    if (worthIt && hasOthers() && (view.takeHedge() || isUnheard(now))) {
       askAnother(now);
+    } else if (worthIt && isOfPart && isUnheard(now)) {
+      throw new Unserved();
     }
   }
 
@@ -308,6 +377,9 @@ final class ShardCall {
   private Page accept(Attempt winner) {
     abandonAttempts();
     Page page = new Page(winner.reply.resultNow());
+    if (isOfPart && chosen < 0) {
+      run.federation().selector().partAnswers.increment();
+    }
     chosen = winner.replica;
     cursor = page.cursor();
     if (delivered == null && page.isLast()) {
@@ -326,14 +398,7 @@ final class ShardCall {
       delivered = new Delivered(fragment, run.federation().scratch(), run.account());
     } else if (winner.opens) {
       restarts++;
-      // Only a last page says what was read, so nothing tells what the earlier rows depend on.
-      Footprint footprint = run.footprint();
-      if (footprint != null) {
-        footprint.overflow();
-      }
-      if (!delivered.startAfresh()) {
-        throw cutShort("a replica was lost midway, and the gateway had no room to note its rows");
-      }
+      startAfresh(run, delivered, shard.store());
     }
     delivered.admit(page);
     if (page.isLast()) {
@@ -345,6 +410,19 @@ final class ShardCall {
     return page;
   }
 
+  /** Prepares for the first page of another node than the one whose rows have been taken. */
+  static void startAfresh(QueryRun run, Delivered delivered, int store) {
+    // Only a last page says what was read, so nothing tells what the earlier rows depend on.
+    Footprint footprint = run.footprint();
+    if (footprint != null) {
+      footprint.overflow();
+    }
+    if (!delivered.startAfresh()) {
+      throw cutShort(
+          run, store, "a replica was lost midway, and the gateway had no room to note its rows");
+    }
+  }
+
   private void failed(HindsightException failure) {
     if (failure instanceof MemoryAccount.Spent) {
       // There was no room here for a page, and another replica's would be no smaller.
@@ -352,6 +430,13 @@ final class ShardCall {
     }
     run.query().deadline().check();
     disturbed();
+    if (isOfPart
+        && (failure.code() == ErrorCode.VERSION_GONE
+            || failure.code() == ErrorCode.MEMORY_LIMIT
+            || restarts >= MOST_RESTARTS)) {
+      // Other holders would do no better. Shards keep older versions, and each has fewer rows.
+      throw new Unserved();
+    }
     // A replica that is only busy, or lacks the version, says more of the store than one that is
     // down.
     if (!isBusy() && (!lacksVersion() || failure.code() == ErrorCode.OVERLOADED)) {
@@ -383,6 +468,9 @@ final class ShardCall {
   }
 
   private void failOver(long now) {
+    if (isOfPart && !(hasOthers() && replicas.hasAnyToAsk(now))) {
+      throw new Unserved();
+    }
     if (askAnother(now)) {
       return;
     }
@@ -461,17 +549,24 @@ final class ShardCall {
   }
 
   private CutShort cutShort(String cause) {
-    return new CutShort(ErrorCode.STORE_UNREACHABLE, describe(cause));
+    return cutShort(run, shard.store(), cause);
+  }
+
+  static CutShort cutShort(QueryRun run, int store, String cause) {
+    return new CutShort(ErrorCode.STORE_UNREACHABLE, describe(run, store, cause));
   }
 
   private HindsightException unreachable(String cause) {
     return chosen >= 0
         ? cutShort(cause)
-        : new HindsightException(ErrorCode.STORE_UNREACHABLE, describe(cause));
+        : new HindsightException(ErrorCode.STORE_UNREACHABLE, describe(run, shard.store(), cause));
   }
 
-  private String describe(String cause) {
-    return "store " + storeName() + " is unreachable: " + cause;
+  private static String describe(QueryRun run, int store, String cause) {
+    return "store "
+        + run.query().catalog().layout().store(store).name()
+        + " is unreachable: "
+        + cause;
   }
 
   private String storeName() {
@@ -506,7 +601,7 @@ final class ShardCall {
         .whenComplete(
             (bytes, failure) -> {
               node.answered(
-                  now, failure == null || !isAboutTheReplica(HindsightException.of(failure)));
+                  now, failure == null || isWellDespite(HindsightException.of(failure), replica));
               if (failure == null) {
                 heard();
               }
@@ -519,6 +614,17 @@ final class ShardCall {
                 reply.completeExceptionally(MemoryAccount.spent());
               }
             });
+  }
+
+  /** What a node says of one part's tables says nothing of its shards, or of other parts. */
+  private boolean isWellDespite(HindsightException failure, int replica) {
+    if (!isOfPart || !isAboutTheReplica(failure)) {
+      return !isAboutTheReplica(failure);
+    }
+    if (failure.code() != ErrorCode.VERSION_GONE && failure.code() != ErrorCode.OVERLOADED) {
+      replicas.lacksTables(replica, Time.nanos());
+    }
+    return failure.code() != ErrorCode.NODE_UNREACHABLE;
   }
 
   private void waitForAny(long nanos) {

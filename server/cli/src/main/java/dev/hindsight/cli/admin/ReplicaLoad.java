@@ -1,6 +1,7 @@
 package dev.hindsight.cli.admin;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.StorePart;
 import dev.hindsight.node.NodeReport;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +37,11 @@ record ReplicaLoad(Map<String, NodeReport> first, Map<String, NodeReport> last, 
       if (!fixed) {
         reads.forEach(
             (shard, count) -> {
+              if (StorePart.isNumber(shard)) {
+                // The planners move tables by themselves.
+                fixedCores.merge(node, cores * count / all, Double::sum);
+                return;
+              }
               shardCores.merge(shard, cores * count / all, Double::sum);
               readsPerNano.merge(
                   shard, (double) count / Math.max(1, report.ageNanos()), Double::sum);

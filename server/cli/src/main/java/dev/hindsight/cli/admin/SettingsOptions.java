@@ -57,6 +57,14 @@ final class SettingsOptions {
           "The memory limit of a gateway's serving copy, such as 512m or 4g; 0 for none. By default, what its machine can spare.")
   @Nullable Long copyMemory;
 
+  @Option(
+      names = "--table-memory",
+      paramLabel = "SIZE",
+      converter = ByteSize.class,
+      description =
+          "The memory limit of the stores' compact tables on a replica node; 0 for none. By default, what its machine can spare.")
+  @Nullable Long tableMemory;
+
   /**
    * Keeps a store's data out of gateways and of the ledger's log. It is off because queries must
    * then ask that store's replicas, and its small writes are staged. Turn it on if the data may not
@@ -136,6 +144,7 @@ final class SettingsOptions {
         loops == null ? former.loops() : loops,
         javaOptions == null ? former.javaOptions() : options,
         copyMemory == null ? former.copyMemory() : copyMemory,
+        tableMemory == null ? former.tableMemory() : tableMemory,
         confined,
         trusted.limits());
   }

@@ -3,8 +3,10 @@ package dev.hindsight.cli.admin;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.PartPlacement;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.StorePart;
 import dev.hindsight.cli.client.TextTable;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
@@ -21,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -31,8 +34,14 @@ import picocli.CommandLine.Option;
 
 @Command(name = "status", description = "Show each node's roles, shards and state.")
 final class StatusCommand implements Callable<Integer> {
-  /** {@code sharding} has a line for each split or move under way, and for what holds them up. */
-  record Status(List<URI> gateways, List<NodeRow> nodes, List<String> sharding) {}
+  private static final long LEDGER_WAIT_SECONDS = 2;
+
+  /**
+   * {@code sharding} has a line for each split or move under way, and for what holds them up, and
+   * {@code tables} one for each part of a store.
+   */
+  record Status(
+      List<URI> gateways, List<NodeRow> nodes, List<String> sharding, List<String> tables) {}
 
   /** The process and the folder are known only for a local cluster. */
   record NodeRow(
@@ -99,8 +108,29 @@ final class StatusCommand implements Callable<Integer> {
       return new Status(
           cluster.config().gateways(),
           rows,
-          ShardingLoop.status(operator.network(), planners).orElse(List.of()));
+          ShardingLoop.status(operator.network(), planners).orElse(List.of()),
+          tables(operator, reports));
     }
+  }
+
+  /** Only a node that has served tables makes it worth waiting a moment for the ledger. */
+  private static List<String> tables(AdminClient operator, Map<String, NodeReport> reports) {
+    if (reports.values().stream()
+        .flatMap(report -> report.reads().keySet().stream())
+        .noneMatch(StorePart::isNumber)) {
+      return List.of();
+    }
+    return operator
+        .ledger()
+        .snapshot()
+        .thenApply(
+            catalog ->
+                PartPlacement.allIn(catalog).stream()
+                    .map(placed -> placed.describe(catalog.layout()))
+                    .toList())
+        .exceptionally(_ -> List.of())
+        .completeOnTimeout(List.of(), LEDGER_WAIT_SECONDS, TimeUnit.SECONDS)
+        .join();
   }
 
   private static List<ShardRow> shards(Layout layout, Predicate<Shard> wanted) {
@@ -130,9 +160,12 @@ final class StatusCommand implements Callable<Integer> {
         + join(status.gateways())
         + "\n"
         + table
-        + status.sharding().stream()
-            .map(line -> "Sharding: " + line + "\n")
-            .collect(Collectors.joining());
+        + lines("Sharding: ", status.sharding())
+        + lines("Tables: ", status.tables());
+  }
+
+  private static String lines(String label, List<String> lines) {
+    return lines.stream().map(line -> label + line + "\n").collect(Collectors.joining());
   }
 
   static String join(List<?> items) {

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Confinement;
+import dev.hindsight.catalog.PartPlacement;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.CopySettings;
@@ -89,7 +90,19 @@ public record CopyRoutes(
             .mapToObj(at -> group(catalog, at + 1, groups.all().get(at), reports.keySet()))
             .toList(),
         "gateways",
-        gateways.stream().map(name -> gateway(name, groups, reports.get(name))).toList());
+        gateways.stream().map(name -> gateway(name, groups, reports.get(name))).toList(),
+        "tables",
+        PartPlacement.allIn(catalog).stream()
+            .map(
+                placed ->
+                    Json.object(
+                        "shards",
+                        placed.part().nameIn(catalog.layout()),
+                        "serving",
+                        placed.serving(),
+                        "building",
+                        placed.building()))
+            .toList());
   }
 
   private String whyNoGroups() {
@@ -226,12 +239,28 @@ public record CopyRoutes(
         why,
         "kept",
         kept,
+        "tables",
+        holder == null ? tables(query, blocks, sources) : List.of(),
         "textSearches",
         holder == null ? TextSearches.explain(query, blocks, sources) : List.of(),
         "covered",
         covered.stream()
             .map(item -> Json.object("item", item, "pattern", blocks.describe(item)))
             .toList());
+  }
+
+  /** The parts whose tables stand for shards that the query may ask. */
+  private static List<String> tables(Query query, QueryBlocks blocks, Sources sources) {
+    Catalog catalog = query.catalog();
+    long asked =
+        IntStream.range(0, blocks.items())
+            .filter(item -> blocks.pattern(item) != null && !sources.isLocal(item))
+            .mapToLong(sources::of)
+            .reduce(0, (a, b) -> a | b);
+    return stores(catalog, query.transaction() == null ? asked : 0).stream()
+        .flatMap(store -> PartPlacement.inService(catalog, store.id()).stream())
+        .map(placed -> placed.part().nameIn(catalog.layout()))
+        .toList();
   }
 
   private String whyStores(Query query) {

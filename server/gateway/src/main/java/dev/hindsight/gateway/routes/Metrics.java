@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Moves;
+import dev.hindsight.catalog.PartPlacement;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -208,7 +209,14 @@ public final class Metrics {
 
   private static void addSharding(PrometheusRegistry registry, Catalog catalog) {
     Gauge shards = gauge(registry, "store_shards", "store");
+    Gauge parts = gauge(registry, "store_table_parts", "store");
+    Gauge holders = gauge(registry, "store_table_holders", "store");
     for (Store store : catalog.layout().liveStores()) {
+      List<PartPlacement> tables = PartPlacement.inService(catalog, store.id());
+      parts.labelValues(store.name()).set(tables.size());
+      holders
+          .labelValues(store.name())
+          .set(tables.stream().mapToInt(each -> each.serving().size()).min().orElse(0));
       shards.labelValues(store.name()).set(catalog.layout().shardsOf(store.id()).size());
     }
     gauge(registry, "replicas_moving").set(Moves.of(catalog).all().size());

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param javaOptions extra options for the processes that {@code cluster up} starts
  * @param copyMemory the bytes that a gateway's serving copy may take; null for what its machine can
  *     spare
+ * @param tableMemory the bytes that a replica node's tables may take; null for what its machine can
+ *     spare
  * @param noCopy the stores whose data is never copied out of them
  * @param limits of clients whose tokens have none of their own
  */
@@ -33,11 +35,12 @@ public record Settings(
     Map<Role, Integer> loops,
     Map<Role, List<String>> javaOptions,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long copyMemory,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long tableMemory,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> noCopy,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Limits limits) {
   public static final Settings DEFAULT =
       new Settings(
-          List.of(), List.of(), List.of(), null, List.of(), null, Map.of(), Map.of(), null,
+          List.of(), List.of(), List.of(), null, List.of(), null, Map.of(), Map.of(), null, null,
           List.of(), null);
 
   public Settings {
@@ -45,6 +48,8 @@ public record Settings(
         loops.values().stream().allMatch(count -> count >= 1 && count <= 256),
         "a process has 1 to 256 loops");
     Usage.require(copyMemory == null || copyMemory >= 0, "a copy's memory cannot be negative");
+    Usage.require(
+        tableMemory == null || tableMemory >= 0, "the memory for tables cannot be negative");
     Usage.require(
         balancers.stream().allMatch(name -> name.matches("([A-Za-z0-9.-]+|\\[[\\w:]+])(:\\d+)?")),
         "a balancer is a name or an address, such as sparql.example");
@@ -69,6 +74,7 @@ public record Settings(
         loops,
         javaOptions,
         copyMemory,
+        tableMemory,
         noCopy,
         limits);
   }

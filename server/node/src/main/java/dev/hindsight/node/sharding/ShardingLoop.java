@@ -152,12 +152,21 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
     return running.round(epoch.getAsLong());
   }
 
-  /** The configuration may be older than some nodes, whose addresses are then in the layout. */
   private Map<String, DiskReport> survey(Layout layout) {
+    return DiskReport.ask(network, replicaNodes(layout));
+  }
+
+  /** Whether no planner before this one is, and its own last round worked. */
+  public boolean isInCharge() {
+    return sharder != null && !failing;
+  }
+
+  /** The configuration may be older than some nodes, whose addresses are then in the layout. */
+  public Set<String> replicaNodes(Layout layout) {
     Set<String> nodes = new HashSet<>(layout.addresses().keySet());
     config.nodes().forEach(node -> nodes.remove(node.name()));
     nodes.addAll(config.namesWith(Role.REPLICA));
-    return DiskReport.ask(network, nodes);
+    return nodes;
   }
 
   @Override

@@ -3,8 +3,10 @@ package dev.hindsight.ledger.client;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberIdentity;
@@ -266,16 +268,16 @@ final class FeedFollower {
     if (urgent) {
       fetches.put(node, request);
     }
+    Encoder question =
+        request.offset.encode(LedgerRequest.FEED.begin()).bool(followed.replays()).bool(urgent);
+    if (network.level() >= Release.THIRD_LEVEL && followed.isEager()) {
+      question.bool(true);
+    }
     network
         .callApart(
             node.node,
             node.isRelay ? Service.RELAY : Service.LEDGER,
-            request
-                .offset
-                .encode(LedgerRequest.FEED.begin())
-                .bool(followed.replays())
-                .bool(urgent)
-                .toBytes(),
+            question.toBytes(),
             CALL_TIMEOUT_MILLIS)
         .thenApply(reply -> blocks(node, request.offset, reply))
         .whenComplete((answer, _) -> home.afterMicros(0, () -> returned(request, answer)));

@@ -9,8 +9,8 @@ import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.Feed;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.TimelineHeader;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class FollowedCatalog {
   private static final Logger LOG = LoggerFactory.getLogger(FollowedCatalog.class);
 
-  private final List<CommitListener> listeners = new ArrayList<>();
+  private final List<CommitListener> listeners = new CopyOnWriteArrayList<>();
   private final Feed feed;
   private volatile boolean replays;
   private volatile @Nullable Catalog catalog;
@@ -47,6 +47,11 @@ public final class FollowedCatalog {
   /** Whether anyone has a use for the changes themselves. */
   boolean replays() {
     return replays;
+  }
+
+  /** Whether anyone waits for each change. */
+  boolean isEager() {
+    return listeners.stream().anyMatch(CommitListener::isEager);
   }
 
   /** Whether the sender's versions may be followed. */

@@ -64,6 +64,9 @@ public final class FeedService {
 
     /** For how long there has been more to send. */
     int lingeredTicks;
+
+    /** Whether nothing is to wait for a version to ride with. Only readers of level 3 say so. */
+    boolean isEager;
   }
 
   private static final class Request extends CompletableFuture<byte[]> {
@@ -130,6 +133,7 @@ public final class FeedService {
     Offset offset = Offset.decode(in);
     boolean replays = in.bool();
     boolean urgent = in.bool();
+    boolean eager = in.hasMore() && in.bool();
     Catalog catalog = source.catalog();
     List<Runnable> answers = new ArrayList<>();
     Request request;
@@ -138,6 +142,7 @@ public final class FeedService {
         return CompletableFuture.failedFuture(closed);
       }
       request = new Request(offset, reader(offset), replays);
+      request.reader.isEager = eager;
       Request replaced = held.remove(offset.reader());
       if (replaced != null) {
         answers.add(
@@ -192,7 +197,8 @@ public final class FeedService {
   private boolean isFull(Request request, Catalog catalog) {
     return needsWhole(request, catalog)
         || (request.offset.sharesEra(catalog)
-            && feed.bytesBetween(request.reader.sent, source.through(catalog)) >= PUSH_BYTES);
+            && feed.bytesBetween(request.reader.sent, source.through(catalog))
+                >= (request.reader.isEager ? 1 : PUSH_BYTES));
   }
 
   /** A catalog is the cheaper way for a reader that has no use for the changes themselves. */

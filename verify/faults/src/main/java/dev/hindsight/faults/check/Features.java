@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 /** Checks that each feature which the run was to exercise has served. */
 record Features(History history, Verdict verdict) {
   private static final int LEAST_REQUESTS = 5;
+  private static final int LEAST_FRAGMENTS = 200;
 
   void check() {
     history.setting().features().forEach(this::check);
@@ -69,6 +70,11 @@ record Features(History history, Verdict verdict) {
               Promise.EXERCISED,
               history.copies().wholeStars() >= LEAST_REQUESTS || !mayHaveStars(),
               () -> "only %d runs sent a star whole".formatted(history.copies().wholeStars()));
+      case TABLES ->
+          verdict.expect(
+              Promise.EXERCISED,
+              history.copies().onTables() >= LEAST_FRAGMENTS,
+              () -> "tables answered only %d fragments".formatted(history.copies().onTables()));
       case SPLITS -> need(1, "splits", history.splits().stream());
       case UPGRADE ->
           need(1, "upgrades", history.episodes().stream().filter(Episode::raisesTheLevel));

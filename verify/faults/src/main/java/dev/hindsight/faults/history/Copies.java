@@ -9,12 +9,14 @@ import java.util.Set;
  *
  * @param rebuilds how often a running gateway was seen to replace its copy
  * @param wholeStars how many runs they were seen to send a star whole to several stores
+ * @param onTables how many fragments they were seen to have answered by the stores' tables
  * @param shortcuts those that they listed when they analysed each shape
  * @param unread the gateways that never finished their last read of everything
  */
 public record Copies(
     long rebuilds,
     long wholeStars,
+    long onTables,
     Map<View.Shape, Set<String>> shortcuts,
     List<Size> sizes,
     List<Pause> pauses,

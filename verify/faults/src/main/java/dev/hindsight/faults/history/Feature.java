@@ -17,6 +17,8 @@ public enum Feature {
   ROLLBACKS,
   /** Stars that travel whole to several stores. */
   STARS,
+  /** Fragments that the stores' compact tables answer. Only its own name turns it on. */
+  TABLES,
   /** A growing backup, a standby that follows it, its promotion, and a restore to a time. */
   STANDBY,
   /** Automatic ones. */

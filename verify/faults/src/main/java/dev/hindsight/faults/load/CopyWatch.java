@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -23,13 +24,15 @@ import java.util.stream.Collectors;
 /** Notes what gateways say of their serving copies. */
 public final class CopyWatch {
   private static final Pattern METRIC =
-      Pattern.compile("(?m)^hindsight_(?:copy|work)_(\\w+) (\\S+)");
+      Pattern.compile("(?m)^hindsight_(?:copy|work|table)_(\\w+) (\\S+)");
 
   private final Gateways gateways;
   private final Map<Integer, Long> builds = new ConcurrentHashMap<>();
   private final Map<Integer, Long> starRuns = new ConcurrentHashMap<>();
   private final Map<View.Shape, Set<String>> shortcuts = new ConcurrentHashMap<>();
   private final AtomicLong wholeStars = new AtomicLong();
+  private final Map<Integer, Long> tableAnswers = new ConcurrentHashMap<>();
+  private final AtomicLong onTables = new AtomicLong();
   private final AtomicLong rebuilds = new AtomicLong();
   private final Collection<Copies.Size> sizes = new ConcurrentLinkedQueue<>();
   private final Collection<Copies.Pause> pauses = new ConcurrentLinkedQueue<>();
@@ -52,6 +55,10 @@ public final class CopyWatch {
       long stars = metrics.getOrDefault("whole_star_runs_total", 0L);
       Long earlier = starRuns.put(gateway, stars);
       wholeStars.addAndGet(Math.max(0, stars - (earlier == null ? 0 : earlier)));
+      long answers = metrics.getOrDefault("answers_total", 0L);
+      onTables.addAndGet(
+          Math.max(
+              0, answers - Objects.requireNonNullElse(tableAnswers.put(gateway, answers), 0L)));
       sizes.add(
           new Copies.Size(
               gateway,
@@ -112,6 +119,7 @@ public final class CopyWatch {
     return new Copies(
         rebuilds.get(),
         wholeStars.get(),
+        onTables.get(),
         Map.copyOf(shortcuts),
         List.copyOf(sizes),
         List.copyOf(pauses),

@@ -51,6 +51,7 @@ public final class Workload implements AutoCloseable {
   private static final int KEPT_SMALL_RANGES = 100;
   private static final int NARROW_FORKS_PER_SECOND = 20;
   private static final int CLAIM_TRIES = 30;
+  private static final int TABLE_READS_PER_SECOND = 25;
   private static final int SURGE_QUERIES = 600;
   private static final int FLOOD_CLIENTS = 800;
   private static final long FLOOD_MICROS = 15_000_000;
@@ -172,6 +173,11 @@ public final class Workload implements AutoCloseable {
     Set<Feature> features = setting.features();
     new FeatureQueries(gateways, recorder, questions, rights, masks)
         .start(streams, features, readsPerSecond);
+    if (features.contains(Feature.TABLES)) {
+      // The planners place tables only for stores that keep being asked.
+      streams.reads(
+          TABLE_READS_PER_SECOND, random -> ask(questions.entryView(random), Mode.STORES));
+    }
     if (features.contains(Feature.PATCHES)) {
       streams.writes(0.5, this::patch);
     }

@@ -1,0 +1,179 @@
+package dev.hindsight.query.run;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Terms;
+import dev.hindsight.query.Endpoints;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.RunStats;
+import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
+import dev.hindsight.query.plan.QueryBlocks;
+import dev.hindsight.sparql.Queries;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A store of four shards, in a part of three and a part of one. */
+class PartCallTest {
+  private static final String ALL = "SELECT * { ?s <urn:x:p> ?o }";
+
+  @TempDir Path folder;
+  private TestFederation stores;
+  private QueryEngine engine;
+
+  @BeforeEach
+  void open() {
+    stores = new TestFederation(folder, 4);
+    stores.insert(
+        0,
+        IntStream.range(0, 2000)
+            .mapToObj(i -> TestFederation.quad(0, "s" + i, "p", "o" + i % 700))
+            .toList());
+    engine =
+        new QueryEngine(
+            stores,
+            Endpoints.NONE,
+            new QueryEngine.Limits(64, 64, 1L << 30, 1L << 31, Long.MAX_VALUE),
+            folder);
+  }
+
+  @AfterEach
+  void close() {
+    stores.close();
+  }
+
+  @Test
+  void onePartIsAskedInPlaceOfItsShards() {
+    String text = "SELECT ?s { ?s <urn:x:p> <urn:x:o7> }";
+    stores.kill("s0-a");
+    stores.kill("s0-b");
+    List<RunStats> stats = new ArrayList<>();
+    assertEquals(3, stores.select(engine, onTables(text), stats).size());
+    assertEquals(2, stats.getFirst().work().requests());
+    assertEquals(0L, engine.metrics().get("hindsight_table_fallbacks_total"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_READY", "VERSION_GONE", "OVERLOADED", "MEMORY_LIMIT", "INTERNAL"})
+  void shardsAnswerWhatHoldersRefuse(ErrorCode refusal) {
+    stores.refuseParts(_ -> refusal);
+    for (String text :
+        List.of(
+            ALL,
+            "SELECT (COUNT(*) AS ?n) { ?s ?p ?o }",
+            "SELECT * { ?a <urn:x:p> <urn:x:o1> . ?a ?q ?o . ?b <urn:x:p> ?o }")) {
+      assertEquals(counts(stores.select(text)), counts(stream(text)), text);
+    }
+    assertNotEquals(0L, engine.metrics().get("hindsight_table_fallbacks_total"));
+    assertEquals(0, stores.openCursors());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s0-t1", "s0-t2"})
+  void aSilentHolderIsHedged(String holder) {
+    var expected = counts(stores.select(ALL));
+    stores.kill("s0-a");
+    stores.kill("s0-b");
+    stores.pause(holder);
+    assertEquals(expected, counts(stream(ALL)));
+  }
+
+  @Test
+  void shardsAnswerIfAllHoldersAreSilent() {
+    stores.pause("s0-t1");
+    stores.pause("s0-t2");
+    assertEquals(counts(stores.select(ALL)), counts(stream(ALL)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ALL,
+        "SELECT ?o { ?s <urn:x:p> ?o }",
+        "SELECT DISTINCT ?o { ?s <urn:x:p> ?o }",
+        "SELECT DISTINCT ?o { ?s <urn:x:p> ?o } LIMIT 700",
+        "SELECT ?s { ?s <urn:x:p> ?o } ORDER BY ?s LIMIT 900",
+        "SELECT * { ?s <urn:x:p> ?o } ORDER BY ?o ?s LIMIT 300",
+        "SELECT (1 AS ?one) { ?s <urn:x:p> ?o } LIMIT 900"
+      })
+  void everyRowComesOnceIfHoldersAreLostMidway(String text) {
+    for (int pages : new int[] {2, 5}) {
+      var expected = counts(stores.select(text));
+      loseHoldersAfter(pages);
+      assertEquals(expected, counts(stream(text)));
+    }
+  }
+
+  @Test
+  void everyRowComesOnceIfAReplicaIsLostAfterTheHolders() {
+    var expected = counts(stores.select(ALL));
+    for (String replica : List.of("s0-a", "s0-b")) {
+      loseHoldersAfter(5);
+      stores.killAfter(12, replica);
+      assertEquals(expected, counts(stream(ALL)));
+      stores.revive(replica);
+    }
+  }
+
+  /** A new engine, whose holders die after so many requests. */
+  private void loseHoldersAfter(int requests) {
+    engine =
+        new QueryEngine(
+            stores,
+            Endpoints.NONE,
+            new QueryEngine.Limits(64, 64, 1L << 30, 1L << 31, Long.MAX_VALUE),
+            folder);
+    for (String holder : List.of("s0-t1", "s0-t2")) {
+      stores.revive(holder);
+      stores.killAfter(requests, holder);
+    }
+  }
+
+  private Query onTables(String text) {
+    return stores.onTables(stores.query(Queries.parse(text, null)));
+  }
+
+  /** The answer to a client that has been sent each row, so that the query cannot start again. */
+  private List<List<Term>> stream(String text) {
+    TestFederation.Rows rows = new TestFederation.Rows();
+    Query query = onTables(text);
+    QueryBlocks blocks = QueryBlocks.of(query.shape());
+    stores.run(
+        engine,
+        query,
+        new PreparedPlan(blocks, Optimizer.choose(blocks, query.catalog(), 0, Estimates.CATALOG)),
+        Double.POSITIVE_INFINITY,
+        new ResultSink() {
+          @Override
+          public void rows(int[][] columns, int count, Terms terms) {
+            rows.rows(columns, count, terms);
+          }
+
+          @Override
+          public boolean reset() {
+            return rows.all.isEmpty();
+          }
+        });
+    return rows.all;
+  }
+
+  private static Map<List<Term>, Long> counts(List<List<Term>> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+}
