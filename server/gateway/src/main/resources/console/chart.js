@@ -1,9 +1,16 @@
-// A shape's latency over time, on a logarithmic scale, with its changes of plan.
+// Latency over time, on a logarithmic scale, with the changes that may bear on it.
 
-import { clock, html, millis, note, queries, svg } from "./dom.js";
+import { clock, dayAndTime, html, millis, note, queries, svg } from "./dom.js";
 
 const [WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM] = [820, 220, 58, 30, 28, 22];
 const LEAST_SPAN_MILLIS = 30_000;
+const DAY_MILLIS = 86_400_000;
+
+/** A shape's lines. The kind chooses the colour. */
+const PLANS = [
+  { kind: "baseline", label: "baseline", value: (period) => period.baselineMillis, runs: (period) => period.queries - period.learned },
+  { kind: "learned", label: "learned", value: (period) => period.learnedMillis, runs: (period) => period.learned },
+];
 
 /** Round values that enclose these. */
 function ticks(values) {
@@ -13,23 +20,23 @@ function ticks(values) {
   return all.slice(all.findLastIndex((tick) => tick < low), all.findIndex((tick) => tick > high) + 1);
 }
 
-export function chart(periods, changes) {
-  const points = (kind) =>
+export function chart(periods, changes, lines = PLANS) {
+  const points = (line) =>
     periods
       .map((period, index) => ({
-        continues: periods[index - 1]?.[`${kind}Millis`] > 0,
+        continues: index > 0 && line.value(periods[index - 1]) > 0,
         time: Date.parse(period.time),
-        value: period[`${kind}Millis`],
-        runs: kind === "learned" ? period.learned : period.queries - period.learned,
+        value: line.value(period),
+        runs: line.runs(period),
       }))
       .filter(({ value }) => value > 0);
-  const [baseline, learned] = [points("baseline"), points("learned")];
-  const all = [...baseline, ...learned];
+  const all = lines.flatMap(points);
   if (all.length === 0) return note("No query of this shape has finished on this gateway yet.");
 
   const start = Date.parse(periods[0].time);
   const times = [...periods, ...changes].map(({ time }) => Date.parse(time));
   const end = Math.max(start + LEAST_SPAN_MILLIS, ...times);
+  const when = end - start < DAY_MILLIS ? clock : dayAndTime;
   const levels = ticks(all.map(({ value }) => value));
   const x = (time) => LEFT + ((time - start) / (end - start)) * (WIDTH - LEFT - RIGHT);
   const y = (value) =>
@@ -44,7 +51,7 @@ export function chart(periods, changes) {
         svg(
           "circle",
           { cx: x(time), cy: y(value), r: 2.5 },
-          svg("title", {}, `${clock(time)}: ${millis(value)}, ${queries(runs)}`),
+          svg("title", {}, `${when(time)}: ${millis(value)}, ${queries(runs)}`),
         ),
       ),
     );
@@ -55,7 +62,7 @@ export function chart(periods, changes) {
       svg(
         "g",
         { class: "change" },
-        svg("title", {}, `${clock(change.time)}: ${change.reason}`),
+        svg("title", {}, `${when(change.time)}: ${change.reason}`),
         svg("line", { x1: at, x2: at, y1: TOP - 8, y2: HEIGHT - BOTTOM }),
         svg("circle", { cx: at, cy: 11, r: 9 }),
         svg("text", { x: at, y: 15 }, index + 1),
@@ -74,18 +81,10 @@ export function chart(periods, changes) {
       ]),
       [0, 1, 2, 3, 4]
         .map((quarter) => start + (quarter * (end - start)) / 4)
-        .map((time) => svg("text", { x: x(time), y: HEIGHT - 4 }, clock(time))),
+        .map((time) => svg("text", { x: x(time), y: HEIGHT - 4 }, when(time))),
       changes.map(marker),
-      series("baseline", baseline),
-      series("learned", learned),
+      lines.map((line) => series(line.kind, points(line))),
     ),
-    html(
-      "div",
-      { class: "legend" },
-      html("i", { class: "baseline" }),
-      "baseline",
-      html("i", { class: "learned" }),
-      "learned",
-    ),
+    html("div", { class: "legend" }, lines.map(({ kind, label }) => [html("i", { class: kind }), label])),
   );
 }

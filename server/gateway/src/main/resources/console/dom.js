@@ -64,6 +64,9 @@ export const millis = (value) => (value >= 1000 ? `${roughly(value / 1000)} s` :
 
 export const clock = (time) => new Date(time).toLocaleTimeString("en-GB");
 
+export const dayAndTime = (time) =>
+  new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
+
 /** A pattern with only the last segment of each IRI. */
 export const brief = (pattern) => pattern.replace(/<[^<>\s]*[/#:]([^<>\s/#:]+)>/g, ":$1");
 

@@ -6,6 +6,7 @@ import { copiesPage } from "./copies.js";
 import { dataPage } from "./data.js";
 import { byId } from "./dom.js";
 import "./health.js";
+import { namedPage } from "./named.js";
 import { clearOutcome } from "./outcome.js";
 import { queryPage } from "./query.js";
 import { redraw } from "./redraw.js";
@@ -26,6 +27,7 @@ const pages = {
   search: searchPage,
   resource: resourcePage,
   data: dataPage,
+  named: namedPage,
   shapes: shapesPage,
   stores: storesPage,
   copies: copiesPage,

@@ -23,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * as if it had been written there. This has the rules for the places where none could be written.
  */
 final class Bindings {
+  /**
+   * Begins the IRIs that stand for terms in VALUES, where no variable can. Each is its own name.
+   */
+  static final String PLACEHOLDER = "hindsight:";
+
   private final Map<String, Term> terms;
   private final Set<String> used = new HashSet<>();
   private boolean inShape;
@@ -40,11 +45,27 @@ final class Bindings {
     return term;
   }
 
+  /** Null unless the IRI is a placeholder that is bound. */
+  @Nullable Term placeholder(String iri) {
+    Term term = iri.startsWith(PLACEHOLDER) ? terms.get(iri) : null;
+    if (term != null) {
+      used.add(iri);
+    }
+    return term;
+  }
+
+  /** The term that an IRI stands for in a place whose term is part of the shape. */
+  Term iriOfShape(String iri) {
+    Term term = placeholder(iri);
+    inShape |= term != null;
+    return term != null ? term : Term.iri(iri);
+  }
+
   boolean has(Node node) {
     return term(node) != null;
   }
 
-  /** The same for a place whose term is part of the shape, and no parameter. */
+  /** As {@link #term}, for a place whose term is part of the shape, and no parameter. */
   @Nullable Term termOfShape(Node node) {
     inShape |= has(node);
     return term(node);

@@ -63,8 +63,11 @@ final class JenaParser extends SPARQLParser11 {
   /** Jena's own would lose its dot segments, and with {@code file:} gain the working folder. */
   private String base;
 
-  private JenaParser(String text, String base) {
+  private final Bindings bindings;
+
+  private JenaParser(String text, String base, Bindings bindings) {
     super(new LimitedTokens(text));
+    this.bindings = bindings;
     this.base = base;
   }
 
@@ -81,6 +84,7 @@ final class JenaParser extends SPARQLParser11 {
     read(
         text,
         base,
+        bindings,
         parser -> {
           query.setSyntax(Syntax.syntaxSPARQL_11);
           query.setStrict(true);
@@ -102,6 +106,7 @@ final class JenaParser extends SPARQLParser11 {
     read(
         text,
         base,
+        new Bindings(Map.of()),
         parser -> {
           parser.setUpdate(request, new UpdateRequestSink(request));
           parser.UpdateUnit();
@@ -109,10 +114,10 @@ final class JenaParser extends SPARQLParser11 {
     return request;
   }
 
-  private static void read(String text, String base, Production production) {
+  private static void read(String text, String base, Bindings bindings, Production production) {
     long bufferBytes = (long) BYTES_PER_CHARACTER * text.length();
     ParseMeter.current().accept(bufferBytes);
-    JenaParser parser = new JenaParser(text, base);
+    JenaParser parser = new JenaParser(text, base, bindings);
     try {
       production.read(parser);
       // Literals stay, and are not charged as names are.
@@ -179,7 +184,7 @@ final class JenaParser extends SPARQLParser11 {
 
   private @Nullable Term constant(Token at) {
     return switch (at.kind) {
-      case IRIref -> Term.iri(resolveQuotedIRI(at.image, at.beginLine, at.beginColumn));
+      case IRIref -> bindings.iriOfShape(resolveQuotedIRI(at.image, at.beginLine, at.beginColumn));
       case PNAME_NS, PNAME_LN -> Term.iri(resolvePName(at.image, at.beginLine, at.beginColumn));
       case STRING_LITERAL1, STRING_LITERAL2 ->
           Term.string(unescapeStr(stripQuotes(at.image), at.beginLine, at.beginColumn));
@@ -255,7 +260,8 @@ final class JenaParser extends SPARQLParser11 {
   // Jena would read <_:label> as a blank node of the data.
   @Override
   protected Node createNode(String iri) {
-    return NodeFactory.createURI(iri);
+    Term value = bindings.placeholder(iri);
+    return value == null ? NodeFactory.createURI(iri) : Nodes.node(value);
   }
 
   // Jena would keep every unknown datatype for the life of the process.

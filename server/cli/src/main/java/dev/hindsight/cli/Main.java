@@ -9,6 +9,7 @@ import dev.hindsight.cli.backup.BackupCommand;
 import dev.hindsight.cli.backup.PromoteCommand;
 import dev.hindsight.cli.backup.RestoreCommand;
 import dev.hindsight.cli.backup.StandbyCommand;
+import dev.hindsight.cli.client.ApiCommand;
 import dev.hindsight.cli.client.ChangesCommand;
 import dev.hindsight.cli.client.CopiesCommand;
 import dev.hindsight.cli.client.ExplainCommand;
@@ -67,6 +68,7 @@ public final class Main {
           RollbackCommand.class,
           StoresCommand.class,
           CopiesCommand.class,
+          ApiCommand.class,
           ShapesCommand.class,
           QueriesCommand.class,
           TokenCommand.class,

@@ -30,6 +30,7 @@ import dev.hindsight.gateway.call.SnapshotKeeper;
 import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.forward.HolderService;
+import dev.hindsight.gateway.history.QueryHistory;
 import dev.hindsight.gateway.http.CertificateWatch;
 import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.gateway.http.PassiveBalancers;
@@ -38,6 +39,7 @@ import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.gateway.outbound.RemoteEndpoints;
 import dev.hindsight.gateway.routes.ClusterShapes;
 import dev.hindsight.gateway.routes.CopyRoutes;
+import dev.hindsight.gateway.routes.HistoryRoutes;
 import dev.hindsight.gateway.routes.Metrics;
 import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.gateway.routes.Probes;
@@ -108,6 +110,7 @@ public final class Gateway implements AutoCloseable {
   private final Writer writer;
   private final Learner learner;
   private final AuditLog audit;
+  private final QueryHistory history;
   private final Probes probes;
   private final Router router;
   private final StrayGraphs strays;
@@ -214,6 +217,9 @@ public final class Gateway implements AutoCloseable {
             parsers,
             settings.scratch());
     audit = new AuditLog(settings.auditFile());
+    history =
+        new QueryHistory(
+            settings.auditFile().resolveSibling(network.self() + ".query-history"), ledger);
     probes = new Probes(backend, readiness, nodeDirectory, network.self());
     Reporter reporter = new Reporter(ledger, copies, settings.copies(), demands, served::all);
     network.serve(
@@ -271,6 +277,7 @@ public final class Gateway implements AutoCloseable {
             strays,
             news,
             waits,
+            new HistoryRoutes(network, gateways, history, workers),
             settings.graphBase());
     try {
       server =
@@ -299,6 +306,8 @@ public final class Gateway implements AutoCloseable {
         Views.TICK_MILLIS,
         Views.TICK_MILLIS,
         TimeUnit.MILLISECONDS);
+    chores.scheduleWithFixedDelay(
+        history::save, QueryHistory.SAVE_SECONDS, QueryHistory.SAVE_SECONDS, TimeUnit.SECONDS);
     Recounts recounts = writer.recounts(place);
     chores.scheduleWithFixedDelay(
         () -> Optional.ofNullable(ledger.latest()).ifPresent(recounts::round),
@@ -457,6 +466,7 @@ public final class Gateway implements AutoCloseable {
     parsers.shutdown();
     workers.shutdown();
     chores.shutdown();
+    history.close();
     audit.close();
   }
 }

@@ -2,6 +2,7 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.QuerySettings;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Standby;
 import java.util.stream.Stream;
@@ -41,7 +42,12 @@ public final class LastingSettings {
         .map(RootHashes::afterForcedStart)
         .filter(
             setting ->
-                Stream.of(KEY_SALT_PREFIX, REVOKED_PREFIX, ShardingSettings.PREFIX, Standby.SETTING)
+                Stream.of(
+                        KEY_SALT_PREFIX,
+                        REVOKED_PREFIX,
+                        ShardingSettings.PREFIX,
+                        QuerySettings.PREFIX,
+                        Standby.SETTING)
                     .anyMatch(setting.key()::startsWith));
   }
 }

@@ -57,7 +57,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final Set<Feature> NEED_OWN_CLUSTER =
       EnumSet.range(Feature.STREAMS, Feature.UPGRADE);
 
-  private static final Set<Feature> NOT_IN_ALL = Set.of(Feature.JOINS, Feature.TABLES);
+  private static final Set<Feature> NOT_IN_ALL = Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
@@ -105,7 +105,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins and tables.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables and named.")
   private @Nullable List<String> features;
 
   @Option(

@@ -55,7 +55,7 @@ final class OldPrimary {
     if (standby.status().required().following()) {
       Restore.requireAll(
           Backup.stores(client, null).keySet(), Backup.stores(standby.client(), null).keySet());
-      Origin.of(client).giveSettings(standby.client());
+      Origin.of(client).giveSettings(standby.client(), null);
     }
     StandbyClient own = new StandbyClient(client);
     Standby state = own.status().state();

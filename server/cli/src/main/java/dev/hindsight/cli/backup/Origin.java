@@ -25,7 +25,12 @@ import org.jspecify.annotations.Nullable;
  * @param graphBases those under which that cluster has named the graphs of paths
  * @param noCopy the stores whose data must stay on their own nodes
  */
-record Origin(String url, List<String> gateways, List<String> graphBases, List<String> noCopy) {
+record Origin(
+    String url,
+    List<String> gateways,
+    List<String> graphBases,
+    List<String> noCopy,
+    SavedQueries queries) {
   private static final SealedFile FILE = new SealedFile("backup origin", 1);
   private static final String NAME = "origin";
 
@@ -34,6 +39,15 @@ record Origin(String url, List<String> gateways, List<String> graphBases, List<S
 
   static Origin of(GatewayClient client) {
     JsonNode listing = BaseBackup.listing(client);
+    return of(client, listing, SavedQueries.of(client, listing));
+  }
+
+  /** For a caller that needs no queries, which may be megabytes. */
+  static Origin withoutQueries(GatewayClient client) {
+    return of(client, BaseBackup.listing(client), SavedQueries.NONE);
+  }
+
+  private static Origin of(GatewayClient client, JsonNode listing, SavedQueries queries) {
     Map<String, JsonNode> stores = Backup.readable(listing);
     stores.values().removeIf(store -> !store.path("noCopy").asBoolean());
     return new Origin(
@@ -42,7 +56,8 @@ record Origin(String url, List<String> gateways, List<String> graphBases, List<S
             ? Backup.texts(listing.path("gateways"))
             : List.of(),
         Backup.texts(listing.path("graphBases")),
-        List.copyOf(stores.keySet()));
+        List.copyOf(stores.keySet()),
+        queries);
   }
 
   /** Null for a backup of release 0.4.0 or before. */
@@ -55,12 +70,17 @@ record Origin(String url, List<String> gateways, List<String> graphBases, List<S
       String url = in.string();
       List<String> graphBases = in.list(Decoder::string);
       List<String> noCopy = in.list(Decoder::string);
+      List<String> gateways = in.hasMore() ? in.list(Decoder::string) : List.of();
       return new Origin(
-          url, in.hasMore() ? in.list(Decoder::string) : List.of(), graphBases, noCopy);
+          url,
+          gateways,
+          graphBases,
+          noCopy,
+          in.hasMore() ? SavedQueries.decode(in) : SavedQueries.NONE);
     } catch (IOException failure) {
       throw new Damaged(
           Usage.describe(failure)
-              + "; it holds no data, so delete it, and give this cluster the old one's --graph-base and --no-copy",
+              + "; it holds no quads, so delete it, and give this cluster the old one's --graph-base, --no-copy and named queries",
           -1);
     }
   }
@@ -71,8 +91,8 @@ record Origin(String url, List<String> gateways, List<String> graphBases, List<S
         out -> {
           out.string(url).list(graphBases, Encoder::string).list(noCopy, Encoder::string);
           // They come last, where release 0.5.0 does not look.
-          if (!gateways.isEmpty()) {
-            out.list(gateways, Encoder::string);
+          if (!gateways.isEmpty() || !queries.all().isEmpty()) {
+            queries.encode(out.list(gateways, Encoder::string));
           }
         });
   }
@@ -91,18 +111,28 @@ record Origin(String url, List<String> gateways, List<String> graphBases, List<S
 
   /** Has another cluster's paths reach the same graphs. */
   void giveGraphBases(GatewayClient client) throws IOException {
-    give(client, "base", graphBases, of(client).graphBases);
+    give(client, "base", graphBases, withoutQueries(client).graphBases);
   }
 
   /** Keeps some stores of another cluster on their nodes too. Do so before they get data. */
   void giveNoCopy(GatewayClient client, Collection<String> stores) throws IOException {
-    give(client, "no-copy", noCopy.stream().filter(stores::contains).toList(), of(client).noCopy);
+    give(
+        client,
+        "no-copy",
+        noCopy.stream().filter(stores::contains).toList(),
+        withoutQueries(client).noCopy);
   }
 
-  /** Gives a standby both. It fails until the standby has each {@code --no-copy} store. */
-  void giveSettings(GatewayClient client) throws IOException {
+  /**
+   * Gives a standby both, and the named queries. It fails until the standby has each {@code
+   * --no-copy} store.
+   *
+   * @param earlier what it was last given, if that is known
+   */
+  void giveSettings(GatewayClient client, @Nullable Origin earlier) throws IOException {
     giveNoCopy(client, noCopy);
     giveGraphBases(client);
+    queries.follow(client, earlier == null ? SavedQueries.NONE : earlier.queries);
   }
 
   private static void give(

@@ -138,6 +138,9 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress, 
         () -> {
           graphBases(origin);
           keys(backup);
+          if (store == null && origin != null) {
+            origin.queries().restore(client);
+          }
           return true;
         });
   }

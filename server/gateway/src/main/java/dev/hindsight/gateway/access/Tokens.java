@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.QuerySettings;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -233,7 +234,10 @@ public final class Tokens {
         taken |= token.hasRights() && !token.hasExpired() && token.name().equals(name);
       }
     }
-    long characters = catalog.settings().values().stream().mapToLong(String::length).sum();
+    long characters =
+        catalog.settings().entrySet().stream()
+            .mapToLong(each -> QuerySettings.brief(each.getKey(), each.getValue()).length())
+            .sum();
     if (dead.isEmpty() && (all.size() >= MAX_TOKENS || characters >= MAX_CHARACTERS / 10 * 9)) {
       all.entrySet().stream()
           .filter(entry -> entry.getValue().hasExpired())

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.forward;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.QuerySettings;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.Encoder;
 import java.security.MessageDigest;
@@ -11,8 +12,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A digest of all in a catalog that decides anyone's rights. Where two catalogs have the same, the
- * rights that were found on one hold on the other. For any thread.
+ * A digest of all in a catalog that decides anyone's rights, or what a name's query is. Where two
+ * catalogs have the same, the rights that were found on one hold on the other. For any thread.
  */
 final class RightsStamp {
   private record Stamped(Map<String, String> settings, Layout layout, byte[] digest) {}
@@ -33,7 +34,7 @@ final class RightsStamp {
     catalog.layout().encode(out);
     Map<String, String> settings = new TreeMap<>(catalog.settings());
     settings.remove(Standby.SETTING); // It changes with each of a standby's writes.
-    settings.forEach((key, value) -> out.string(key).string(value));
+    settings.forEach((key, value) -> out.string(key).string(QuerySettings.brief(key, value)));
     try {
       return MessageDigest.getInstance("SHA-256").digest(out.toBytes());
     } catch (NoSuchAlgorithmException impossible) {

@@ -53,6 +53,7 @@ public abstract sealed class Answer implements ResultSink
   private @Nullable Conditions conditions;
   private @Nullable Watch watch;
   private boolean ended;
+  private String plan = "";
 
   Answer(Exchange exchange, Format format) {
     this(exchange, format.contentType());
@@ -133,6 +134,7 @@ public abstract sealed class Answer implements ResultSink
 
   @Override
   public final void plan(String id, PlanSource source) {
+    plan = id;
     exchange
         .response()
         .header(PLAN, id)
@@ -143,6 +145,11 @@ public abstract sealed class Answer implements ResultSink
   public final void served(Served by) {
     served = by;
     exchange.response().header(SERVED, SERVERS.get(by.ordinal()));
+  }
+
+  /** The id of the plan that has run, or the empty string. */
+  public final String plan() {
+    return plan;
   }
 
   public final Served served() {

@@ -51,6 +51,14 @@ enum ReadKind {
     return Set.of(text.split(" "));
   }
 
+  /** Whether a parameter beside a query's text bears on its run or its answer. */
+  static boolean isOptionOfQuery(String name) {
+    return STEERING.contains(name)
+        || name.equals("output")
+        || name.equals("results")
+        || (!name.equals("query") && QUERY.heeded.contains(name.startsWith("$") ? BINDING : name));
+  }
+
   /** Refuses a parameter that asks for an answer which this read would not give. */
   void check(Parameters parameters) {
     parameters.forEach(

@@ -26,6 +26,8 @@ enum Route {
   CHANGES(needs(Right.READ, "GET")),
   STANDBY(needs(Right.READ, "GET"), needs(Right.ADMIN_ALL, "POST")),
   EXPLAIN(needs(Right.READ, "GET", "POST", "HEAD")),
+  API(needs(Right.READ, "GET", "POST", "HEAD"), needs(Right.WRITE, "PUT", "DELETE")),
+  HISTORY(needs(Right.READ, "GET", "HEAD")),
   SHAPES(needs(Right.ADMIN_ALL, "GET", "HEAD", "POST")),
   QUERIES(needs(Right.READ, "GET", "HEAD", "DELETE")),
   TOKENS(needs(Right.ADMIN, "GET", "HEAD", "POST", "DELETE")),
@@ -69,7 +71,7 @@ enum Route {
 
   /** Whether its requests pass admission, and take their snapshot only when their turn has come. */
   boolean queues() {
-    return usesHomes() || this == CHANGES;
+    return usesHomes() || this == CHANGES || this == HISTORY;
   }
 
   static Route of(String path) {
@@ -104,6 +106,7 @@ enum Route {
     return !onlyReads(exchange)
         && switch (this) {
           case UPDATE, DATA, LOAD, ROLLBACK, CLAIM, KEYS, STANDBY, TOKENS -> true;
+          case API -> !exchange.method().equals("POST");
           case SPARQL -> exchange.mediaType().equals(SparqlRoutes.UPDATE_TYPE);
           default -> false;
         };
@@ -112,7 +115,7 @@ enum Route {
   /** Whether the request may depend on which store a graph lives in. */
   boolean usesHomes() {
     return switch (this) {
-      case SPARQL, UPDATE, DATA, LOAD, ROLLBACK, CLAIM, EXPLAIN -> true;
+      case SPARQL, UPDATE, DATA, LOAD, ROLLBACK, CLAIM, EXPLAIN, API -> true;
       default -> false;
     };
   }

@@ -37,6 +37,8 @@ public final class Router implements Consumer<Exchange> {
   private final CopyRoutes copies;
   private final RunningRoutes running;
   private final SparqlRoutes sparql;
+  private final ApiRoutes api;
+  private final HistoryRoutes history;
   private final GraphRoutes graphs;
   private final AdminRoutes admin;
   private final ChangeStream changes;
@@ -58,6 +60,7 @@ public final class Router implements Consumer<Exchange> {
       StrayGraphs strays,
       AccessChangeFeed news,
       WaitingReads waits,
+      HistoryRoutes history,
       String graphBase) {
     this.backend = backend;
     this.policies = policies;
@@ -70,7 +73,9 @@ public final class Router implements Consumer<Exchange> {
     this.copies = copies;
     this.running = running;
     this.changes = changes;
-    sparql = new SparqlRoutes(learner, forwarder, copies, waits);
+    sparql = new SparqlRoutes(learner, forwarder, copies, waits, history.history());
+    api = new ApiRoutes(sparql);
+    this.history = history;
     graphs = new GraphRoutes(graphBase, readiness, waits);
     admin = new AdminRoutes(learner, shapes, news, ConcealedNames.ofPredicates());
   }
@@ -159,6 +164,8 @@ public final class Router implements Consumer<Exchange> {
     }
     switch (route) {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);
+      case API -> api.serve(call);
+      case HISTORY -> history.serve(call);
       case DATA -> graphs.data(call);
       case LOAD -> graphs.load(call);
       case ROLLBACK -> graphs.rollback(call);

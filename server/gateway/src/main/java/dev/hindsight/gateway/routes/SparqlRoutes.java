@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.SizeLimit;
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -13,9 +14,11 @@ import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.forward.Forwarder;
+import dev.hindsight.gateway.history.QueryHistory;
 import dev.hindsight.gateway.http.Conditions;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Parameters;
+import dev.hindsight.gateway.named.Definitions;
 import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
@@ -33,12 +36,19 @@ import dev.hindsight.sparql.QueryText;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The SPARQL 1.1 Protocol, and {@code /explain}, which takes its texts in the same ways. */
-record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies, WaitingReads waits) {
-  private static final String QUERY_TYPE = "application/sparql-query";
+record SparqlRoutes(
+    Learner learner,
+    Forwarder forwarder,
+    CopyRoutes copies,
+    WaitingReads waits,
+    QueryHistory history) {
+  static final String QUERY_TYPE = "application/sparql-query";
   static final String UPDATE_TYPE = "application/sparql-update";
   private static final byte[] QUERY_FIELD = "query=".getBytes(UTF_8);
   private static final AsciiString SHAPE = AsciiString.cached("Hindsight-Shape");
@@ -128,10 +138,9 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies, Wai
     call.exchange().response().json(200, report);
   }
 
-  /** Heeds or refuses each parameter that bears on a query's answer. */
-  private static QueryText asked(Call call, String text) {
+  /** Heeds the parameters that bear on a query's answer. */
+  static QueryText withOptions(Call call, String text) {
     Parameters given = call.parameters();
-    ReadKind.QUERY.check(given);
     call.readWithin(ReadScope.of(given, given.one("store")));
     Map<String, Term> bindings = new HashMap<>();
     given.forEach(
@@ -162,15 +171,30 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies, Wai
   }
 
   private static QueryText enter(Call call, String query) {
-    QueryText text = asked(call, query);
+    ReadKind.QUERY.check(call.parameters());
+    QueryText text = withOptions(call, query);
     call.enter(Admission.Kind.LIGHT, text.text(), Call.USUAL_TIMEOUT_MILLIS);
     return text;
   }
 
+  /** With {@code name=}, the run joins that name's history. Other values of it are ignored. */
   private Answer run(Call call, QueryText text, @Nullable Conditions conditions) {
-    Answer answer = call.carryThrough(() -> answer(call, text, conditions));
-    call.backend().served().add(answer.served());
-    return answer;
+    List<String> names = call.parameters().all("name");
+    String name =
+        !names.isEmpty() && Definitions.isName(names.getFirst()) ? names.getFirst() : null;
+    try {
+      Answer answer = call.carryThrough(() -> answer(call, text, conditions, _ -> {}));
+      call.backend().served().add(answer.served());
+      if (name != null) {
+        history.answered(name, "", call, answer);
+      }
+      return answer;
+    } catch (HindsightException failure) {
+      if (name != null) {
+        history.failed(name, call);
+      }
+      throw failure;
+    }
   }
 
   private static ParsedQuery parse(Call call, QueryText text) {
@@ -187,7 +211,7 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies, Wai
   }
 
   /** A forwarded query's plan is its holder's. */
-  private Map<String, Object> explain(Call call, QueryText text) {
+  Map<String, Object> explain(Call call, QueryText text) {
     ParsedQuery parsed = parse(call, text);
     Dataset dataset = datasetOf(call, parsed);
     boolean runs = call.parameters().flag("analyze");
@@ -219,18 +243,27 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies, Wai
     call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.queries().shape());
   }
 
-  private Answer answer(Call call, QueryText text, @Nullable Conditions conditions) {
+  /**
+   * Runs a query.
+   *
+   * @param confirm is given a catalog with the settings of the query's snapshot, before any row
+   */
+  Answer answer(
+      Call call, QueryText text, @Nullable Conditions conditions, Consumer<Catalog> confirm) {
     ParsedQuery parsed = parse(call, text);
     Dataset dataset = datasetOf(call, parsed);
     Exchange exchange = call.exchange();
     if (parsed.form() == ParsedQuery.Form.DESCRIBE) {
       Query query = call.queries().admit(parsed, dataset);
+      confirm.accept(call.catalog());
       label(call, query.catalog().version());
       return Descriptions.answer(call, parsed, query, conditions);
     }
     boolean graph = parsed.form() == ParsedQuery.Form.CONSTRUCT;
     return Format.answer(
-        exchange, graph, format -> answer(call, text, parsed, dataset, format, conditions));
+        exchange,
+        graph,
+        format -> answer(call, text, parsed, dataset, format, conditions, confirm));
   }
 
   private Answer answer(
@@ -239,7 +272,8 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies, Wai
       ParsedQuery parsed,
       Dataset dataset,
       Format format,
-      @Nullable Conditions conditions) {
+      @Nullable Conditions conditions,
+      Consumer<Catalog> confirm) {
     Exchange exchange = call.exchange();
     Answer answer =
         parsed.form() == ParsedQuery.Form.CONSTRUCT
@@ -251,10 +285,13 @@ record SparqlRoutes(Learner learner, Forwarder forwarder, CopyRoutes copies, Wai
     answer.tagAs(parsed, conditions);
     Forwarder.Reply forwarded = forwarder.run(call, text, parsed, dataset);
     if (forwarded != null) {
+      // A holder answers only if its snapshot has the settings that this gateway had last heard of.
+      confirm.accept(requireNonNull(call.backend().ledger().latest()));
       label(call, forwarded.version());
       forwarded.passRows(answer, exchange.memory());
     } else {
       Query query = call.queries().admit(parsed, dataset);
+      confirm.accept(call.catalog());
       label(call, query.catalog().version());
       call.backend().runner().run(query, answer);
     }

@@ -27,6 +27,7 @@ enum WriteKind {
   SEARCH_FOR_REGRET("seconds"),
   REVOKE("keep-made"),
   KEYS("store"),
+  NAME_QUERY("owner"),
   OTHER_ADMINISTRATION("");
 
   private static final List<String> CONDITIONS =

@@ -8,6 +8,7 @@ import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.Outages;
+import dev.hindsight.catalog.QuerySettings;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Standby;
@@ -276,8 +277,10 @@ final class WriteRules {
       return abort(id, Refused.invalid(impossible.getMessage()));
     }
 
-    if (next.settings().size() > MAX_SETTINGS) {
-      return abort(id, Refused.invalid("a cluster has at most " + MAX_SETTINGS + " settings"));
+    int mostSettings =
+        MAX_SETTINGS + (next.level() >= Release.THIRD_LEVEL ? QuerySettings.MOST : 0);
+    if (next.settings().size() > mostSettings) {
+      return abort(id, Refused.invalid("a cluster has at most " + mostSettings + " settings"));
     }
     for (Shard old : tables.catalog.layout().shards()) {
       Shard moved = next.layout().shard(old.id());

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.Keys;
@@ -24,6 +25,25 @@ class ConsoleClusterTest extends InBrowser {
     browser.click("group 1");
     browser.awaitText("#copies code", ":p");
     browser.screenshot("copies");
+  }
+
+  @Test
+  void aNamedQueryThatHasSlowedIsShownWithItsLoad() throws IOException {
+    NamedQueriesTest.put(
+            client, "growing", "#+ summary: \"%s\"\nSELECT * { ?s <urn:p> ?o }".formatted(MARKUP))
+        .ok();
+    Runnable calls = () -> IntStream.range(0, 10).forEach(_ -> client.get("/api/growing").ok());
+    calls.run();
+    load("a", numbered(30_000));
+    calls.run();
+    browser.click("Named");
+    browser.awaitText("#named td", "into a (+30,000 triples");
+    browser.awaitText("#named td", MARKUP);
+    browser.screenshot("named");
+    browser.click("growing");
+    browser.awaitText("#named .change", "the load of version");
+    browser.awaitText("#named pre", "SELECT * {");
+    browser.screenshot("named-history");
   }
 
   @Test

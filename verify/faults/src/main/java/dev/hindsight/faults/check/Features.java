@@ -1,5 +1,7 @@
 package dev.hindsight.faults.check;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Episode;
@@ -41,6 +43,7 @@ record Features(History history, Verdict verdict) {
         answers("rankings", Route.VIEW, read -> read.view().shape() == Shape.RANKING);
       }
       case JOINS -> Web.SHAPES.forEach(this::joins);
+      case NAMED -> named();
       case PATCHES -> writes("patches", LEAST_REQUESTS, change -> change instanceof Change.Patch);
       case ROLLBACKS ->
           writes(
@@ -78,6 +81,32 @@ record Features(History history, Verdict verdict) {
       case SPLITS -> need(1, "splits", history.splits().stream());
       case UPGRADE ->
           need(1, "upgrades", history.episodes().stream().filter(Episode::raisesTheLevel));
+    }
+  }
+
+  /** That a 304 is right is checked as any answer is. */
+  private void named() {
+    List<Read> calls =
+        history.reads().stream()
+            .filter(read -> read.named() != null && read.exchange().succeeded())
+            .toList();
+    Predicate<Read> unchanged = read -> requireNonNull(read.named()).unchanged();
+    for (Read call : calls) {
+      verdict.expect(
+          Promise.TAGS,
+          unchanged.test(call)
+              ? call.exchange().micros() >= call.waitSeconds() * 1_000_000L
+                  || new Excuses(history).isHit(call.exchange())
+              : !call.answer().equals(requireNonNull(call.named()).known()),
+          call::describe);
+    }
+    // An upgraded cluster takes named queries only at its end.
+    if (!history.setting().features().contains(Feature.UPGRADE)) {
+      need(LEAST_REQUESTS, "calls that were unchanged", calls.stream().filter(unchanged));
+      need(
+          1,
+          "waits that saw a change",
+          calls.stream().filter(unchanged.negate()).filter(read -> read.waitSeconds() > 0));
     }
   }
 

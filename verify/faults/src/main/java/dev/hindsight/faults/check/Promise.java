@@ -24,6 +24,7 @@ public enum Promise {
   RIGHTS("I13: to a token for some stores, every answer is exactly that of those stores"),
   WRITE_RIGHTS("a write that touches a store which its token may not write is refused whole"),
   HOMES("a claimed prefix and a created graph keep their store"),
+  TAGS("an answer keeps its tag on every gateway and plan, and a wait lasts until it differs"),
   ROUTED("no copy answers with copies=off or for a store that may not be copied"),
   COPIES_USED("I14 I15: once conditions have settled, every gateway answers mostly from copies"),
   COPIES_FIT("a copy keeps within its gateway's limit"),

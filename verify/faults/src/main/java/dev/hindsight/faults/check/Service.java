@@ -70,12 +70,12 @@ record Service(History history, Excuses excuses, Verdict verdict) {
     if (query.status() == 401 && isJudgedWithItsToken(query)) {
       return;
     }
-    check(query, true, read.view().deadlineSeconds());
+    check(query, true, read.view().deadlineSeconds() + read.waitSeconds());
     if (excuses.isHit(query)) {
       return;
     }
     Supplier<String> evidence = evidence(read.view().describe() + " " + read.mode(), query);
-    checkRefusal(query, evidence);
+    checkRefusal(query, read.waitSeconds(), evidence);
     Read.Past past = read.past();
     if (past == null
         || !query.code().equals("VERSION_GONE")
@@ -153,8 +153,16 @@ record Service(History history, Excuses excuses, Verdict verdict) {
   }
 
   private void checkRefusal(Exchange exchange, Supplier<String> evidence) {
+    checkRefusal(exchange, 0, evidence);
+  }
+
+  /** A read that waits for a change is admitted anew each time that it runs. */
+  private void checkRefusal(Exchange exchange, int waitSeconds, Supplier<String> evidence) {
     if (exchange.overloaded() && !excuses.isHit(exchange)) {
-      verdict.expect(Promise.QUICK, exchange.micros() <= LATEST_REFUSAL_MICROS, evidence);
+      verdict.expect(
+          Promise.QUICK,
+          exchange.micros() <= LATEST_REFUSAL_MICROS + waitSeconds * 1_000_000L,
+          evidence);
     }
   }
 

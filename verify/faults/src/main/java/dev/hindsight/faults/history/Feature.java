@@ -12,6 +12,8 @@ public enum Feature {
   GROUPS,
   /** Many-to-many joins that take shortcuts. Only its own name turns it on. */
   JOINS,
+  /** Named queries, and reads that are conditional or wait. Only its own name turns it on. */
+  NAMED,
   /** The change stream of a token for some stores. */
   STREAMS,
   ROLLBACKS,

@@ -15,13 +15,39 @@ public record Read(
     String planSource,
     String served,
     Digest answer,
-    @Nullable Past past) {
+    @Nullable Past past,
+    @Nullable Named named) {
   /**
    * The version that a query asked for.
    *
    * @param micros a time at which the cluster had not passed it
    */
   public record Past(long version, long micros) {}
+
+  /**
+   * How a query was called by its name.
+   *
+   * @param known the answer whose tag it sent, if it sent one
+   * @param unchanged whether it got 304. Its answer is then the known one, and is checked as any is
+   */
+  public record Named(@Nullable Digest known, int waitSeconds, boolean unchanged) {}
+
+  /** One that brought its text. */
+  public Read(
+      View view,
+      Mode mode,
+      Exchange exchange,
+      String planSource,
+      String served,
+      Digest answer,
+      @Nullable Past past) {
+    this(view, mode, exchange, planSource, served, answer, past, null);
+  }
+
+  /** For how long it has asked to be held. */
+  public int waitSeconds() {
+    return named == null ? 0 : named.waitSeconds;
+  }
 
   /** One that asked for no version. */
   public Read(
@@ -63,6 +89,10 @@ public record Read(
   public String describe() {
     return "%s %s query%s, served: %s [%s]"
         .formatted(
-            view.describe(), mode, past == null ? "" : " of " + past, served, exchange.describe());
+            view.describe(),
+            mode,
+            (past == null ? "" : " of " + past) + (named == null ? "" : " by " + named),
+            served,
+            exchange.describe());
   }
 }

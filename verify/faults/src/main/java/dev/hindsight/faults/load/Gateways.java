@@ -76,9 +76,10 @@ public final class Gateways implements AutoCloseable {
 
   record Text(Exchange exchange, String body) {}
 
-  record Reply(Exchange exchange, String planSource, String served) {
+  /** A 304 is an exchange that has succeeded, with no lines. */
+  record Reply(Exchange exchange, String planSource, String served, String tag, boolean unchanged) {
     Reply(Exchange exchange) {
-      this(exchange, "", "");
+      this(exchange, "", "", "", false);
     }
   }
 
@@ -282,16 +283,20 @@ public final class Gateways implements AutoCloseable {
         long version = Long.parseLong(header.apply("Hindsight-Version"));
         return new Reply(new Exchange(start, clock.micros(), gateway, 200, "", "", "", version));
       }
-      if (status == 200 || status == 201) {
+      boolean unchanged = status == 304 && request.headers().contains("If-None-Match");
+      if (status == 200 || status == 201 || unchanged) {
         for (String line = body.readLine(); line != null; line = body.readLine()) {
           lines.accept(line);
         }
         long version =
             request.isAboutData() ? Long.parseLong(header.apply("Hindsight-Version")) : 0;
         return new Reply(
-            new Exchange(start, clock.micros(), gateway, status, "", "", "", version),
+            new Exchange(
+                start, clock.micros(), gateway, unchanged ? 200 : status, "", "", "", version),
             header.apply("Hindsight-Plan-Source"),
-            header.apply("Hindsight-Served"));
+            header.apply("Hindsight-Served"),
+            header.apply("ETag"),
+            unchanged);
       }
       String text = body.readAllAsString();
       if (!header.apply("Content-Type").startsWith("application/problem+json")

@@ -104,6 +104,23 @@ final class Recorder {
         isGet
             ? new Request("GET", requests.graphTarget(view.key(), false), GRAPH_HEADERS, "")
             : new Request("POST", "/sparql?" + parameters, headers, requests.query(view));
+    Answered got = send(gateway, request, view, pace);
+    Gateways.Reply reply = got.reply;
+    return note(
+        new Read(
+            view, mode, reply.exchange(), reply.planSource(), reply.served(), got.answer, past));
+  }
+
+  record Answered(Gateways.Reply reply, Digest answer) {}
+
+  Read note(Read read) {
+    reads.add(read);
+    return read;
+  }
+
+  /** Sends any request for a view, and leaves it out of the record. */
+  Answered send(int gateway, Request request, View view, Pace pace) throws InterruptedException {
+    boolean isGet = view.shape() == View.Shape.GRAPH_GET;
     AtomicReference<Digest> answer = new AtomicReference<>(Digest.NONE);
     AtomicLong lines = new AtomicLong();
     Gateways.Reply reply =
@@ -119,17 +136,7 @@ final class Recorder {
               }
               pace.after(number);
             });
-    Read read =
-        new Read(
-            view,
-            mode,
-            reply.exchange(),
-            reply.planSource(),
-            reply.served(),
-            requireNonNull(answer.get()),
-            past);
-    reads.add(read);
-    return read;
+    return new Answered(reply, requireNonNull(answer.get()));
   }
 
   private Request request(long id, Change change, Repeat repeat) {

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hindsight.faults.history.Change;
 import dev.hindsight.faults.history.Change.Range;
 import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.RuleRequest;
 import dev.hindsight.faults.history.TokenRequest;
@@ -86,11 +87,20 @@ final class RightsClient {
   boolean ask(View view, int hidden, Mode mode) throws InterruptedException {
     int gateway = gateways.choose();
     recorder.read(gateway, view, mode);
+    View limited = new View(view.shape(), view.key(), hidden);
+    return asReader(hidden, secret -> recorder.readAs(secret, gateway, limited, mode));
+  }
+
+  interface Reading {
+    Read with(String secret) throws InterruptedException;
+  }
+
+  /** Reads with the token that lacks some stores, unless that has ended. */
+  boolean asReader(int hidden, Reading reading) throws InterruptedException {
     Lack lack = new Lack(hidden, false);
     Token token = tokens.get(lack);
-    View limited = new View(view.shape(), view.key(), hidden);
     if (token != null) {
-      Exchange exchange = recorder.readAs(token.secret(), gateway, limited, mode).exchange();
+      Exchange exchange = reading.with(token.secret()).exchange();
       if (exchange.status() == 401) {
         sent.add(new TokenRequest(token.number(), TokenRequest.Verb.QUERY, exchange));
         tokens.remove(lack, token);

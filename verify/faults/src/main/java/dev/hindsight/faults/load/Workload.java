@@ -190,6 +190,10 @@ public final class Workload implements AutoCloseable {
     if (features.contains(Feature.JOINS)) {
       streams.reads(2, random -> analyze(Web.view(random)));
     }
+    if (features.contains(Feature.NAMED)) {
+      NamedClient named = new NamedClient(gateways, recorder, requests, rights, masks);
+      streams.reads(NamedClient.PANELS / 2.0, random -> () -> named.step(random));
+    }
   }
 
   private Callable<?> analyze(View view) {

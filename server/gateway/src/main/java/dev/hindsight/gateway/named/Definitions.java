@@ -1,0 +1,213 @@
+package dev.hindsight.gateway.named;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.QuerySettings;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.wire.Fiber;
+import io.netty.buffer.ByteBufUtil;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The cluster's named queries, which are {@link QuerySettings}. */
+public final class Definitions {
+  /** With its name and owner, a text must fit in one setting. */
+  public static final int MOST_CHARACTERS = 15_000;
+
+  private static final int MOST_OWNER_CHARACTERS = 1000;
+  private static final long MOST_BYTES_IN_ALL = 4 << 20;
+  private static final int CACHE_BYTES = 16 << 20;
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,99}");
+
+  /** The first line of a setting's value. No two definitions have one id. */
+  private record Head(String id, String owner) {}
+
+  /**
+   * A stored query.
+   *
+   * @param value that of its setting
+   * @param owner who may replace it, besides administrators of every store
+   */
+  public record Definition(String name, String value, String id, String owner, NamedQuery query) {
+    public String text() {
+      return textIn(value);
+    }
+
+    public boolean holdsIn(Catalog catalog) {
+      return value.equals(valueIn(catalog, name));
+    }
+  }
+
+  private final Cache<String, Definition> read =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumWeight(CACHE_BYTES)
+          .<String, Definition>weigher((_, known) -> 1024 + 4 * known.value.length())
+          .build();
+
+  public static boolean isName(String name) {
+    return NAME.matcher(name).matches();
+  }
+
+  private static @Nullable String valueIn(Catalog catalog, String name) {
+    return catalog.settings().get(QuerySettings.PREFIX + name);
+  }
+
+  private static String textIn(String value) {
+    return value.substring(value.indexOf('\n') + 1);
+  }
+
+  private static Head headIn(String value) {
+    return Json.readStored(value.substring(0, value.indexOf('\n')), Head.class);
+  }
+
+  public @Nullable Definition find(Catalog catalog, String name) {
+    String value = valueIn(catalog, name);
+    if (value == null) {
+      return null;
+    }
+    Definition known = read.getIfPresent(name);
+    if (known == null || !known.value.equals(value)) {
+      Head head = headIn(value);
+      known = new Definition(name, value, head.id, head.owner, new NamedQuery(textIn(value)));
+      read.put(name, known);
+    }
+    return known;
+  }
+
+  /** In the order of their names. It lets other requests run meanwhile. */
+  public List<Definition> all(Catalog catalog) {
+    List<Definition> all = new ArrayList<>();
+    for (String key : keysIn(catalog)) {
+      all.add(requireNonNull(find(catalog, key.substring(QuerySettings.PREFIX.length()))));
+      Fiber.maybeYield();
+    }
+    return all;
+  }
+
+  private static List<String> keysIn(Catalog catalog) {
+    return catalog.settings().keySet().stream()
+        .filter(key -> key.startsWith(QuerySettings.PREFIX))
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Stores a text that has been checked, and says whether the name was free. It waits.
+   *
+   * @param owner null to keep the present one, or for a new name the caller
+   */
+  public static boolean put(Call call, String name, String text, @Nullable String owner) {
+    return null
+        == change(
+            call,
+            name,
+            (catalog, before) -> {
+              String holder =
+                  owner != null
+                      ? owner
+                      : before != null ? headIn(before).owner : holders(call).getFirst();
+              if (before != null
+                  && textIn(before).equals(text)
+                  && headIn(before).owner.equals(holder)) {
+                return before;
+              }
+              String head =
+                  new String(Json.write(new Head(UUID.randomUUID().toString(), holder)), UTF_8);
+              requireWithin(head.length() <= MOST_OWNER_CHARACTERS, "the owner's name is too long");
+              requireRoom(catalog, name, text);
+              return head + "\n" + text;
+            });
+  }
+
+  /** Says whether there was such a query. It waits. */
+  public static boolean remove(Call call, String name) {
+    return change(call, name, (_, _) -> null) != null;
+  }
+
+  private interface Edit {
+    @Nullable String apply(Catalog catalog, @Nullable String before);
+  }
+
+  /** Gives the value that it first found. It fails if the caller's token ends before the change. */
+  private static @Nullable String change(Call call, String name, Edit edit) {
+    String key = QuerySettings.PREFIX + name;
+    Catalog catalog = call.renewCatalog();
+    String first = valueIn(catalog, name);
+    for (; ; catalog = call.renewCatalog()) {
+      if (catalog.level() < Release.THIRD_LEVEL) {
+        throw new HindsightException(
+            ErrorCode.UNSUPPORTED,
+            "named queries need level 3; finish the upgrade with 'hindsight cluster upgrade'");
+      }
+      String before = valueIn(catalog, name);
+      call.rights()
+          .require(
+              before == null
+                  || call.rights().admin() == Rights.ALL
+                  || holders(call).contains(headIn(before).owner),
+              "change the query " + name + ", which another has stored");
+      String after = edit.apply(catalog, before);
+      List<ReadSet.Setting> grounds =
+          new ArrayList<>(call.backend().callers().grounds(call.caller(), catalog));
+      grounds.add(ReadSet.Setting.in(catalog, key));
+      try {
+        long version = catalog.version();
+        if (!Objects.equals(before, after)) {
+          call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
+          Change setting =
+              new Change.Setting(key, Objects.requireNonNullElse(after, ""))
+                  .onlyIf(grounds, catalog);
+          version = Fiber.await(call.backend().ledger().amend(setting));
+        }
+        call.exchange().response().header(Call.VERSION, version);
+        return first;
+      } catch (HindsightException failure) {
+        if (failure.code() != ErrorCode.CONFLICT) {
+          throw failure;
+        }
+      }
+    }
+  }
+
+  private static List<String> holders(Call call) {
+    return call.backend().callers().keyHolders(call.caller());
+  }
+
+  /** Queries that are stored at the same moment may together pass these limits a little. */
+  private static void requireRoom(Catalog catalog, String name, String text) {
+    List<String> others =
+        keysIn(catalog).stream().filter(key -> !key.equals(QuerySettings.PREFIX + name)).toList();
+    requireWithin(others.size() < QuerySettings.MOST, "the limit is 4,096 named queries");
+    long bytes =
+        Stream.concat(
+                Stream.of(text),
+                others.stream().map(key -> requireNonNull(catalog.settings().get(key))))
+            .mapToLong(ByteBufUtil::utf8Bytes)
+            .sum();
+    requireWithin(
+        bytes <= MOST_BYTES_IN_ALL, "the named queries are over the limit of 4 MiB in all");
+  }
+
+  private static void requireWithin(boolean within, String limit) {
+    if (!within) {
+      throw new HindsightException(ErrorCode.LIMIT_EXCEEDED, limit);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package dev.hindsight.gateway.named;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The YAML in a query's leading {@code #+} lines. What it leaves out is null. */
+record Header(
+    @Nullable String summary,
+    @Nullable String description,
+    @Nullable List<@Nullable String> tags,
+    @Nullable Map<String, @Nullable Declaration> parameters) {
+
+  /** What the header says of one parameter. Its values are texts, as they are in an address. */
+  record Declaration(
+      @Nullable ValueType type,
+      @Nullable String description,
+      @Nullable String base,
+      @Nullable String language,
+      boolean list,
+      @JsonProperty("default") @Nullable List<@Nullable String> defaults,
+      @JsonProperty("enum") @Nullable List<@Nullable String> choices,
+      @Nullable BigDecimal minimum,
+      @Nullable BigDecimal maximum) {
+    static final Declaration NONE =
+        new Declaration(null, null, null, null, false, null, null, null, null);
+  }
+
+  private static final String MARK = "#+";
+
+  /** The comments and blank lines before the query's first token. */
+  private static final Pattern COMMENTS = Pattern.compile("(?:\\s++|#[^\\r\\n]*+)*+");
+
+  private static final YAMLMapper YAML =
+      YAMLMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
+          .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+          .build();
+
+  private static int endOfComments(String text) {
+    Matcher comments = COMMENTS.matcher(text);
+    return comments.lookingAt() ? comments.end() : 0;
+  }
+
+  /** The query with empty lines in place of its leading comments, so that errors name its lines. */
+  static String without(String text) {
+    int end = endOfComments(text);
+    return text.substring(0, end).replaceAll("#[^\\r\\n]*+", "") + text.substring(end);
+  }
+
+  static Header of(String text) {
+    String yaml =
+        text.substring(0, endOfComments(text))
+            .lines()
+            .map(String::stripLeading)
+            .map(line -> line.startsWith(MARK) ? line.substring(MARK.length()) : "")
+            .collect(Collectors.joining("\n"));
+    try {
+      Header header = yaml.isBlank() ? null : YAML.readValue(yaml, Header.class);
+      return header == null ? new Header(null, null, null, null) : header;
+    } catch (JsonProcessingException wrong) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "the #+ lines are wrong" + explain(wrong));
+    }
+  }
+
+  private static String explain(JsonProcessingException wrong) {
+    String place =
+        wrong instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()
+            ? mapping.getPath().stream()
+                .map(step -> Objects.requireNonNullElse(step.getFieldName(), "" + step.getIndex()))
+                .collect(Collectors.joining(".", " at '", "': "))
+            : ": ";
+    return place
+        + switch (wrong) {
+          case UnrecognizedPropertyException unknown ->
+              "the keys there are "
+                  + unknown.getKnownPropertyIds().stream()
+                      .map(String::valueOf)
+                      .sorted()
+                      .collect(Collectors.joining(", "));
+          case InvalidFormatException format when format.getTargetType() == ValueType.class ->
+              "the types are "
+                  + Stream.of(ValueType.values())
+                      .map(type -> YAML.convertValue(type, String.class))
+                      .collect(Collectors.joining(", "));
+          case MismatchedInputException _ -> "that is not the kind of value that belongs there";
+          default -> wrong.getOriginalMessage().replaceAll("\\s+", " ");
+        };
+  }
+}

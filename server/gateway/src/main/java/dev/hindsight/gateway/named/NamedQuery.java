@@ -1,0 +1,102 @@
+package dev.hindsight.gateway.named;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.sparql.ParameterizedQuery;
+import dev.hindsight.sparql.Queries;
+import dev.hindsight.sparql.QueryText;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A query's text, with its header read and its parameters found. Immutable. */
+public final class NamedQuery {
+  final Header header;
+  final Map<String, Parameter> parameters = new LinkedHashMap<>();
+
+  private final ParameterizedQuery query;
+
+  /** Refuses a text whose header or parameters are wrong. It does not parse the query. */
+  public NamedQuery(String text) {
+    header = Header.of(text);
+    query = new ParameterizedQuery(Header.without(text));
+    Map<String, Header.@Nullable Declaration> declared =
+        Objects.requireNonNullElse(header.parameters(), Map.of());
+    Stream.concat(declared.keySet().stream(), query.places().keySet().stream())
+        .distinct()
+        .forEach(
+            name ->
+                parameters.put(
+                    name,
+                    new Parameter(
+                        name,
+                        Objects.requireNonNullElse(declared.get(name), Header.Declaration.NONE),
+                        query.places().getOrDefault(name, Set.of()))));
+  }
+
+  /** Refuses a query that no call could run. Its parameters must not have the names of options. */
+  public NamedQuery checked(Predicate<String> isOption) {
+    for (Parameter parameter : parameters.values()) {
+      if (isOption.test(parameter.name)) {
+        throw parameter.wrong("has the name of an option of every call; give it another");
+      }
+    }
+    try {
+      Queries.parse(sample(false));
+    } catch (HindsightException asIri) {
+      try {
+        Queries.parse(sample(true));
+      } catch (HindsightException _) {
+        throw asIri;
+      }
+    }
+    return this;
+  }
+
+  private QueryText sample(boolean asText) {
+    Map<String, List<Term>> values = new HashMap<>();
+    parameters.forEach((name, parameter) -> values.put(name, parameter.sample(asText)));
+    return query.fill(values, Queries.DEFAULT_BASE);
+  }
+
+  /** Refuses a name that is no parameter. A misspelt one would otherwise get its default. */
+  public void requireParameter(String name) {
+    if (!parameters.containsKey(name)) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "the query has no parameter '%.100s'; it takes %s"
+              .formatted(
+                  name, parameters.isEmpty() ? "none" : String.join(", ", parameters.keySet())));
+    }
+  }
+
+  /**
+   * The query that a call asks for. A parameter may also be given as {@code /sparql} takes it.
+   *
+   * @param bindings the call's {@code $NAME} parameters, by name
+   */
+  public QueryText bind(
+      Function<String, List<String>> given, Map<String, Term> bindings, String base) {
+    Map<String, List<Term>> values = new HashMap<>();
+    bindings.forEach((name, term) -> values.put(name, List.of(term)));
+    for (Parameter parameter : parameters.values()) {
+      List<String> texts = given.apply(parameter.name);
+      if (!bindings.containsKey(parameter.name)) {
+        values.put(parameter.name, parameter.read(texts));
+      } else if (!parameter.declared.equals(Header.Declaration.NONE)
+          || parameter.type != ValueType.TERM
+          || !texts.isEmpty()) {
+        throw parameter.wrong("must be given without $");
+      }
+    }
+    return query.fill(values, base);
+  }
+}

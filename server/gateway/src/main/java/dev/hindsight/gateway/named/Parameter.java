@@ -1,0 +1,153 @@
+package dev.hindsight.gateway.named;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.sparql.ParameterizedQuery.Place;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One parameter of a named query. */
+final class Parameter {
+  /** The most values that a list may have. */
+  static final int MOST_VALUES = 5000;
+
+  final String name;
+  final ValueType type;
+  final Header.Declaration declared;
+  final @Nullable BigDecimal minimum;
+  final @Nullable BigDecimal maximum;
+
+  /** Null if it is required. */
+  final @Nullable List<Term> defaults;
+
+  private final @Nullable Set<Term> choices;
+
+  /** Refuses a declaration that contradicts itself, or the places where the parameter stands. */
+  Parameter(String name, Header.Declaration declared, Set<Place> places) {
+    this.name = name;
+    this.declared = declared;
+    boolean counts = places.contains(Place.COUNT);
+    type = Objects.requireNonNullElse(declared.type(), counts ? ValueType.INTEGER : ValueType.TERM);
+    minimum =
+        counts
+            ? Objects.requireNonNullElse(declared.minimum(), BigDecimal.ZERO).max(BigDecimal.ZERO)
+            : declared.minimum();
+    BigDecimal longest = BigDecimal.valueOf(Long.MAX_VALUE);
+    maximum =
+        counts
+            ? Objects.requireNonNullElse(declared.maximum(), longest).min(longest)
+            : declared.maximum();
+    require(
+        !counts || type == ValueType.INTEGER, "follows LIMIT or OFFSET, so it must be an integer");
+    require(
+        !declared.list()
+            || (!places.isEmpty() && EnumSet.of(Place.ROWS, Place.MEMBERS).containsAll(places)),
+        "is a list, so it can stand only as in VALUES ?x { $%1$s } or ?x IN ($%1$s)"
+            .formatted(name));
+    require(
+        declared.base() == null
+            || (type == ValueType.IRI && ValueType.IRI.term(declared.base()) != null),
+        "can have a base only if it is an iri, and the base an absolute IRI");
+    require(
+        declared.language() == null
+            || (type == ValueType.STRING && Term.isLanguageTag(declared.language())),
+        "can have a language only if it is a string, and the language a tag such as en");
+    require(
+        type.isNumeric() || (minimum == null && maximum == null), "has bounds, but is no number");
+    require(
+        minimum == null || maximum == null || minimum.compareTo(maximum) <= 0,
+        "has a minimum above its maximum");
+    choices =
+        declared.choices() == null
+            ? null
+            : Set.copyOf(given(declared.choices()).stream().map(this::term).toList());
+    require(choices == null || !choices.isEmpty(), "has an empty enum");
+    defaults = declared.defaults() == null ? null : terms(given(declared.defaults()));
+  }
+
+  private List<String> given(List<@Nullable String> values) {
+    require(values.stream().allMatch(Objects::nonNull), "has a value that YAML reads as null");
+    return values.stream().map(Objects::requireNonNull).toList();
+  }
+
+  /** The terms for the values that a call gives, which may be none. */
+  List<Term> read(List<String> values) {
+    if (!values.isEmpty()) {
+      return terms(values);
+    }
+    if (defaults == null) {
+      throw wrong("is missing");
+    }
+    return defaults;
+  }
+
+  private List<Term> terms(List<String> values) {
+    if (values.size() == 1) {
+      return List.of(chosen(values.getFirst()));
+    }
+    require(
+        declared.list() || values.stream().distinct().count() == 1,
+        "takes one value, and is no list");
+    require(values.size() <= MOST_VALUES, "has more than " + MOST_VALUES + " values");
+    List<Term> terms = new ArrayList<>(values.size());
+    values.forEach(value -> terms.add(chosen(value)));
+    return declared.list() ? terms : List.of(terms.getFirst());
+  }
+
+  private Term chosen(String value) {
+    Term term = term(value);
+    if (choices != null && !choices.contains(term)) {
+      throw wrong("must be one of " + declared.choices());
+    }
+    return term;
+  }
+
+  private Term term(String value) {
+    String base = declared.base();
+    Term term =
+        type.term(base == null || value.isEmpty() || value.startsWith(base) ? value : base + value);
+    if (term == null) {
+      throw wrong(
+          "must be %s, and '%.100s' is not"
+              .formatted(
+                  base == null ? type.expected : "the rest of an IRI that begins " + base, value));
+    }
+    if (minimum != null && new BigDecimal(value).compareTo(minimum) < 0) {
+      throw wrong("must be at least " + minimum);
+    }
+    if (maximum != null && new BigDecimal(value).compareTo(maximum) > 0) {
+      throw wrong("must be at most " + maximum);
+    }
+    return declared.language() == null ? term : Term.language(value, declared.language());
+  }
+
+  /** A value with which to try the query. With no declared type, it is an IRI or a text. */
+  List<Term> sample(boolean asText) {
+    if (defaults != null && !defaults.isEmpty()) {
+      return defaults;
+    }
+    ValueType sampled = type == ValueType.TERM && asText ? ValueType.STRING : type;
+    return List.of(
+        choices != null ? Collections.min(choices) : requireNonNull(sampled.term(sampled.sample)));
+  }
+
+  private void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw wrong(otherwise);
+    }
+  }
+
+  HindsightException wrong(String problem) {
+    return new HindsightException(
+        ErrorCode.BAD_REQUEST, "the parameter '%.100s' %s".formatted(name, problem));
+  }
+}

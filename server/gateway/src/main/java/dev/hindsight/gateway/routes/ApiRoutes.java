@@ -1,0 +1,248 @@
+package dev.hindsight.gateway.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.Right;
+import dev.hindsight.gateway.admission.Admission;
+import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.http.Conditions;
+import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.named.Definitions;
+import dev.hindsight.gateway.named.Definitions.Definition;
+import dev.hindsight.gateway.named.NamedQuery;
+import dev.hindsight.gateway.named.OpenApi;
+import dev.hindsight.gateway.results.Answer;
+import dev.hindsight.gateway.waiting.WaitingReads;
+import dev.hindsight.sparql.QueryText;
+import dev.hindsight.wire.Fiber;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** {@code /api}: stores, lists, removes and calls named queries. */
+final class ApiRoutes {
+  private final Definitions definitions = new Definitions();
+  private final SparqlRoutes sparql;
+
+  ApiRoutes(SparqlRoutes sparql) {
+    this.sparql = sparql;
+  }
+
+  void serve(Call call) {
+    Exchange exchange = call.exchange();
+    List<String> path = Route.segments(exchange, 2);
+    if (path.isEmpty()) {
+      list(call);
+    } else if (path.size() == 2) {
+      describe(call, path.getFirst(), path.getLast());
+    } else if (exchange.method().equals("PUT")) {
+      put(call, path.getFirst());
+    } else if (exchange.method().equals("DELETE")) {
+      delete(call, path.getFirst());
+    } else {
+      readForm(call);
+      sparql.waits().serve(call, new NamedRead(path.getFirst()));
+    }
+  }
+
+  private void list(Call call) {
+    call.exchange().allow("GET", "HEAD");
+    ReadKind.LISTING.check(call.parameters());
+    call.enter(Admission.Kind.LIGHT, "/api", Call.USUAL_TIMEOUT_MILLIS);
+    List<Definition> all = definitions.all(call.catalog());
+    long version = call.catalog().version();
+    long characters = all.stream().mapToLong(each -> 1000 + each.value().length()).sum();
+    call.exchange().memory().hold().resize(4 * characters);
+    byte[] document = Fiber.offload(characters, () -> Json.write(OpenApi.of(all, version)));
+    call.exchange()
+        .response()
+        .header(Call.VERSION, version)
+        .send(200, HttpHeaderValues.APPLICATION_JSON, document);
+  }
+
+  private void describe(Call call, String name, String aspect) {
+    if (!aspect.equals("text") && !aspect.equals("explain")) {
+      throw Route.notFound(call.exchange());
+    }
+    call.exchange().allow("GET", "HEAD");
+    call.enter(Admission.Kind.LIGHT, call.exchange().path(), Call.USUAL_TIMEOUT_MILLIS);
+    Definition definition = require(call, call.catalog(), name);
+    if (aspect.equals("text")) {
+      call.exchange()
+          .response()
+          .send(
+              200, SparqlRoutes.QUERY_TYPE + "; charset=utf-8", definition.text().getBytes(UTF_8));
+    } else {
+      QueryText text = bind(call, definition, ApiRoutes::isOptionOfExplanation);
+      call.exchange().response().json(200, call.carryThrough(() -> sparql.explain(call, text)));
+    }
+  }
+
+  private static void put(Call call, String name) {
+    Exchange exchange = call.exchange();
+    WriteKind.NAME_QUERY.check(exchange);
+    if (!Definitions.isName(name)) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "a query's name has up to 100 letters, digits, dots, hyphens and underscores, and begins with a letter or digit");
+    }
+    String given = exchange.text(exchange.bytes());
+    String text = given.startsWith("\uFEFF") ? given.substring(1) : given;
+    if (text.length() > Definitions.MOST_CHARACTERS) {
+      throw new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED, "a named query has at most 15,000 characters");
+    }
+    call.enter(Admission.Kind.WRITE, "PUT " + exchange.path(), Call.USUAL_TIMEOUT_MILLIS);
+    String owner = call.parameters().one("owner");
+    if (owner != null) {
+      call.require(Right.ADMIN_ALL);
+    }
+    call.parser().parse(text, () -> new NamedQuery(text).checked(ApiRoutes::isOptionOfExplanation));
+    boolean isNew = Definitions.put(call, name, text, owner);
+    exchange.response().json(isNew ? 201 : 200, Map.of("name", name));
+  }
+
+  private static void delete(Call call, String name) {
+    WriteKind.OTHER_ADMINISTRATION.check(call.exchange());
+    call.enter(Admission.Kind.WRITE, "DELETE " + call.exchange().path(), Call.USUAL_TIMEOUT_MILLIS);
+    if (!Definitions.remove(call, name)) {
+      throw noSuchQuery(name);
+    }
+    call.exchange().response().json(200, Map.of("deleted", name));
+  }
+
+  /** A call may post its parameters, as a long list needs. */
+  private static void readForm(Call call) {
+    Exchange exchange = call.exchange();
+    if (!exchange.hasArrived()) {
+      call.screen(Admission.Kind.LIGHT);
+    }
+    byte[] body = exchange.bytes();
+    if (body.length > 0) {
+      if (!exchange.method().equals("POST") || !exchange.mediaType().equals(Exchange.FORM)) {
+        throw new HindsightException(
+            ErrorCode.UNSUPPORTED_MEDIA_TYPE,
+            "the only body of a call is a POST of " + Exchange.FORM + "; store a query with PUT");
+      }
+      exchange.addForm(body);
+    }
+  }
+
+  private Definition require(Call call, Catalog catalog, String name) {
+    Definition found = definitions.find(catalog, name);
+    if (found == null) {
+      call.exchange().response().header(Call.VERSION, catalog.version());
+      throw noSuchQuery(name);
+    }
+    return found;
+  }
+
+  private static HindsightException noSuchQuery(String name) {
+    return new HindsightException(
+        ErrorCode.NOT_FOUND, "there is no query named %.100s".formatted(name));
+  }
+
+  /** Clients add names with an underscore to get past caches. */
+  private static boolean isOption(String name) {
+    return name.isEmpty() || name.startsWith("_") || ReadKind.isOptionOfQuery(name);
+  }
+
+  private static boolean isOptionOfExplanation(String name) {
+    return isOption(name) || name.equals("analyze");
+  }
+
+  private static QueryText bind(Call call, Definition definition, Predicate<String> isOption) {
+    QueryText options = SparqlRoutes.withOptions(call, "");
+    call.parameters()
+        .forEach(
+            (name, _) -> {
+              if (!isOption.test(name)) {
+                definition.query().requireParameter(name);
+              }
+            });
+    return definition.query().bind(call.parameters()::all, options.bindings(), options.base());
+  }
+
+  /** The definition that a run began with is not that of its snapshot. No row has been given. */
+  private static final class Redefined extends RuntimeException {
+    Redefined() {
+      super(null, null, false, false);
+    }
+  }
+
+  /**
+   * A call. It begins with the definition that the gateway has last heard of, and checks that
+   * against the query's own snapshot. So it takes no more snapshots than a plain query does.
+   */
+  private final class NamedRead implements WaitingReads.Read {
+    private final String name;
+    private @Nullable Definition used;
+
+    NamedRead(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public boolean isSameAt(Catalog catalog) {
+      return used != null && used.holdsIn(catalog);
+    }
+
+    @Override
+    public Answer run(Call call, @Nullable Conditions conditions) {
+      Catalog heard = call.backend().ledger().latest();
+      used = heard == null ? null : definitions.find(heard, name);
+      try {
+        call.enter(Admission.Kind.LIGHT, call.exchange().target(), Call.USUAL_TIMEOUT_MILLIS);
+        Answer answer = call.carryThrough(() -> answer(call, conditions));
+        call.backend().served().add(answer.served());
+        sparql.history().answered(name, requireNonNull(used).id(), call, answer);
+        return answer;
+      } catch (HindsightException failure) {
+        if (used != null) {
+          sparql.history().failed(name, call);
+        }
+        throw failure;
+      }
+    }
+
+    private Answer answer(Call call, @Nullable Conditions conditions) {
+      Definition definition = used != null ? used : renewed(call);
+      while (true) {
+        Definition tried = definition;
+        try {
+          return sparql.answer(
+              call,
+              bind(call, tried, ApiRoutes::isOption),
+              conditions,
+              snapshot -> {
+                if (!tried.holdsIn(snapshot)) {
+                  throw new Redefined();
+                }
+              });
+        } catch (Redefined _) {
+          definition = renewed(call);
+        } catch (HindsightException refusal) {
+          boolean mayBeOfOldText =
+              refusal.code().httpStatus() == 400 && !call.exchange().response().isCommitted();
+          definition = mayBeOfOldText ? renewed(call) : tried;
+          if (definition.id().equals(tried.id())) {
+            throw refusal;
+          }
+        }
+        call.job().runs().endRuns(false);
+      }
+    }
+
+    private Definition renewed(Call call) {
+      used = require(call, call.renewCatalog(), name);
+      return used;
+    }
+  }
+}
