@@ -147,6 +147,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Draining, sign-on and audit](company.md) | Whom gateways trust is kept in the ledger, and a token holds while its maker does. |
 | [Lost answers in the console](lost-answers.md) | An empty update under the same key tells for good whether the real one was applied. |
 | [Browsing in the console](browsing.md) | A resource's page opens on counts of quads and samples, and its exact counts may follow. |
+| [Named queries](named-queries.md) | A definition is a setting, a tag is a sum of hashes of rows, and a waiting read is tested by the result cache's proof. |
 | [Limits of access control](access-limits.md) | Which stated limits let data leak or ended access go on, and which do not. |
 
 ## Checking and measuring

@@ -32,7 +32,7 @@ public final class WaitingReads {
   /** For a waiting request's fiber and objects. Its connection and its text are booked apart. */
   private static final int WAITER_BYTES = 5 << 10;
 
-  private static final long POOL_BYTES = MemoryAccount.PROCESS.limitBytes() / 2;
+  private static final long POOL_BYTES = MemoryAccount.PROCESS.limitBytes() / 3;
 
   /** A read that may be run many times, each with a call of its own. */
   public interface Read {

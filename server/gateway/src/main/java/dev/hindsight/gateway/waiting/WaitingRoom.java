@@ -22,6 +22,9 @@ final class WaitingRoom {
   /** A batch of slow reads holds up the others for no longer than this. */
   private static final long BATCH_MILLIS = 100;
 
+  /** How often it asks for a snapshot. A gateway that is cut off would otherwise look idle. */
+  private static final long PROBE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** Reads that were woken together. The next ones go when half of these have run. */
   private static final class Batch {
     final CompletableFuture<Boolean> halfDone = new CompletableFuture<>();
@@ -40,6 +43,8 @@ final class WaitingRoom {
   private final Set<Waiter> waiters = new LinkedHashSet<>();
   private final Map<Waiter, Batch> woken = new HashMap<>();
   private boolean sweeping;
+  private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
+  private long probedNanos = Time.nanos();
 
   WaitingRoom(EventExecutor loop, LedgerClient ledger) {
     this.loop = loop;
@@ -74,8 +79,9 @@ final class WaitingRoom {
       Waiter[] all = waiters.toArray(Waiter[]::new);
       Catalog latest = ledger.latest();
       long now = Time.nanos();
+      boolean cutOff = hasProbeFailed(now);
       for (int at = 0; at < all.length; at++) {
-        if (all[at].isDue(latest, now) && waiters.remove(all[at])) {
+        if ((cutOff || all[at].isDue(latest, now)) && waiters.remove(all[at])) {
           woken.put(all[at], batch);
           all[at].woken.complete(true);
           if (++batch.size == BATCH) {
@@ -94,6 +100,16 @@ final class WaitingRoom {
         sweepSoon();
       }
     }
+  }
+
+  /** If it has, all reads run again. They fail and say why, so their clients try other gateways. */
+  private boolean hasProbeFailed(long now) {
+    boolean failed = probe.isCompletedExceptionally();
+    if (failed || (probe.isDone() && now - probedNanos >= PROBE_NANOS)) {
+      probedNanos = now;
+      probe = ledger.snapshot();
+    }
+    return failed;
   }
 
   private void awaitHalf(Batch batch) {

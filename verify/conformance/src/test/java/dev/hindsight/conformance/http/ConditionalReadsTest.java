@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -195,6 +196,19 @@ class ConditionalReadsTest {
     CompletableFuture<Client.Reply> waiting = waiting(reader("revoked"), target(VALUES));
     one.send("DELETE", "/tokens/revoked").ok();
     assertEquals("401 UNAUTHENTICATED", waiting.join().problem());
+  }
+
+  @Test
+  void aGatewayThatIsCutOffDoesNotPassForIdle() {
+    CompletableFuture<Client.Reply> waiting = waiting(two, target(VALUES));
+    cluster.networks.isolate("two");
+    try {
+      assertEquals(
+          "503 LEDGER_UNREACHABLE", waiting.orTimeout(100, TimeUnit.SECONDS).join().problem());
+    } finally {
+      cluster.networks.heal();
+      SmallCluster.await(() -> two.get("/ready").status() == 200);
+    }
   }
 
   @Test
