@@ -40,4 +40,3 @@ Fixed buckets of time cannot tell the calls before a load from those after it wi
 
 The histograms are our own, with about 100 bytes each. There are two for each of a hundred periods of thousands of series, and HdrHistogram's fixed part alone is several times that. The history is not replicated, since it bears on no answer.
 
-FIGURES

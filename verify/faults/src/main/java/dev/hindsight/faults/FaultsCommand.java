@@ -57,7 +57,8 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final Set<Feature> NEED_OWN_CLUSTER =
       EnumSet.range(Feature.STREAMS, Feature.UPGRADE);
 
-  private static final Set<Feature> NOT_IN_ALL = Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED);
+  private static final Set<Feature> NOT_IN_ALL =
+      Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
