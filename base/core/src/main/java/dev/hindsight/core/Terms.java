@@ -16,6 +16,14 @@ public interface Terms {
   void read(int id, Slice into);
 
   /**
+   * Writes a term's opening and text, if there is a quicker way than to {@link #read} it, and gives
+   * their end. Otherwise it gives -1. It may overwrite {@link TermSpelling#ROOM_BYTES} either way.
+   */
+  default int spell(int id, TermSpelling spelling, byte[] into, int at) {
+    return -1;
+  }
+
+  /**
    * Says that some rows of some columns are about to be read, which makes that quicker. A column
    * may be null.
    */

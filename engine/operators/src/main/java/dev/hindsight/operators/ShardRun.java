@@ -7,6 +7,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermSpelling;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.functions.TermValues;
@@ -251,6 +252,11 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     } else {
       requireNonNull(strangers).read(-id, into);
     }
+  }
+
+  @Override
+  public final int spell(int id, TermSpelling spelling, byte[] into, int at) {
+    return id > 0 ? view.spell(id, spelling, into, at) : -1;
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.hindsight.compact.table.Root;
 import dev.hindsight.compact.table.Visibility;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.TermSpelling;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.text.index.IndexScope;
 import dev.hindsight.text.index.IndexSnapshot;
@@ -45,6 +46,12 @@ final class CompactView implements ShardView, Searchable {
   public void read(int id, Slice into) {
     checkOpen();
     terms.read(id, into);
+  }
+
+  @Override
+  public int spell(int id, TermSpelling spelling, byte[] into, int at) {
+    checkOpen();
+    return terms.spell(id, spelling, into, at);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermSpelling;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,11 @@ public interface ShardView extends AutoCloseable {
   }
 
   void read(int id, Slice into);
+
+  /** See {@link dev.hindsight.core.Terms#spell}. */
+  default int spell(int id, TermSpelling spelling, byte[] into, int at) {
+    return -1;
+  }
 
   /** The terms whose ids most views of a shard agree on. */
   SortedTerms sortedTerms();

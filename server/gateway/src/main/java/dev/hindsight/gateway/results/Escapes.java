@@ -131,6 +131,16 @@ final class Escapes {
     return at == end || (found | unplain(last) << (Byte.SIZE * (at + Long.BYTES - end))) == 0;
   }
 
+  /** Whether a text has no such character. The array goes on for a word after it. */
+  static boolean isPlain(byte[] text, int start, int end) {
+    long found = 0;
+    int at = start;
+    for (; at <= end - Long.BYTES; at += Long.BYTES) {
+      found |= unplain(ByteWords.get(text, at));
+    }
+    return (found | (unplain(ByteWords.get(text, at)) & ~(-1L << (Byte.SIZE * (end - at))))) == 0;
+  }
+
   /** The high bit of the first such byte, and perhaps of later ones. */
   private static long unplain(long word) {
     // Subtracting borrows from a byte's high bit only if it is below the amount subtracted.

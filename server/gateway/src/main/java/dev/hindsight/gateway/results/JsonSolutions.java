@@ -1,20 +1,12 @@
 package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.Slice;
-import dev.hindsight.core.TermKind;
 import dev.hindsight.core.Terms;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** SPARQL 1.1 Query Results JSON. */
 final class JsonSolutions implements SolutionWriter {
-  /** What comes between a binding's name and its text, or its qualifier, by the kind of term. */
-  private static final String[] OPENINGS =
-      Stream.of(TermKind.values()).map(JsonSolutions::opening).toArray(String[]::new);
-
-  private static final byte[] VALUE = Output.encode(",\"value\":\"");
 
   private static final byte[] END = Output.encode("\n]}}\n");
 
@@ -26,8 +18,8 @@ final class JsonSolutions implements SolutionWriter {
   private final List<String> variables;
   private final byte[] head;
 
-  /** By variable and kind of term: the name with that kind's opening, once it has been needed. */
-  private final AtomicReferenceArray<byte[]> openings;
+  /** The variables' names in quotes. */
+  private final byte[][] names;
 
   private JsonSolutions(List<String> variables) {
     this.variables = variables;
@@ -37,7 +29,10 @@ final class JsonSolutions implements SolutionWriter {
             "{\"head\":{\"vars\":["
                 + (variables.isEmpty() ? "" : '"' + String.join("\",\"", variables) + '"')
                 + "]},\"results\":{\"bindings\":[");
-    openings = new AtomicReferenceArray<>(variables.size() * OPENINGS.length);
+    names = new byte[variables.size()][];
+    for (int column = 0; column < names.length; column++) {
+      names[column] = Output.encode('"' + variables.get(column) + '"');
+    }
   }
 
   /**
@@ -56,19 +51,6 @@ final class JsonSolutions implements SolutionWriter {
     return writer;
   }
 
-  private static String opening(TermKind kind) {
-    String type =
-        switch (kind) {
-          case BLANK -> "bnode\",\"value";
-          case IRI -> "uri\",\"value";
-          case STRING -> "literal\",\"value";
-          case LANGUAGE -> "literal\",\"xml:lang";
-          case TYPED -> "literal\",\"datatype";
-          default -> "literal\",\"datatype\":\"" + kind.datatype() + "\",\"value";
-        };
-    return ":{\"type\":\"" + type + "\":\"";
-  }
-
   @Override
   public void start(Output out) {
     out.put(head);
@@ -76,7 +58,7 @@ final class JsonSolutions implements SolutionWriter {
 
   @Override
   public void row(Output out, int[][] columns, int row, Terms terms, Slice term, boolean first) {
-    (first ? out : out.put(',')).put('\n').put('{');
+    out.putWord(first ? '\n' | '{' << 8 : ',' | '\n' << 8 | '{' << 16, first ? 2 : 3);
     boolean empty = true;
     for (int column = 0; column < columns.length; column++) {
       int id = columns[column][row];
@@ -87,34 +69,18 @@ final class JsonSolutions implements SolutionWriter {
         empty = false;
         if (!out.repeat(column, id)) {
           int start = out.length();
-          terms.read(id, term);
-          binding(out, column, term);
+          out.put(names[column]);
+          if (out.spell(terms, id, JsonSpelling.INSTANCE)) {
+            out.putWord('"' | '}' << 8, 2);
+          } else {
+            terms.read(id, term);
+            JsonSpelling.write(out, term);
+          }
           out.wrote(column, id, start);
         }
       }
     }
     out.put('}');
-  }
-
-  private void binding(Output out, int variable, Slice term) {
-    TermKind kind = term.kind();
-    out.put(opening(variable, kind));
-    int text = term.offset() + 1;
-    if (kind.isQualified()) {
-      text = term.textOffset();
-      out.quoted(term.array(), term.offset() + 1, text - 1).put(VALUE);
-    }
-    out.quoted(term.array(), text, term.end()).put('}');
-  }
-
-  private byte[] opening(int variable, TermKind kind) {
-    int at = variable * OPENINGS.length + kind.ordinal();
-    byte[] opening = openings.get(at);
-    if (opening == null) {
-      opening = Output.encode('"' + variables.get(variable) + '"' + OPENINGS[kind.ordinal()]);
-      openings.set(at, opening);
-    }
-    return opening;
   }
 
   @Override

@@ -3,7 +3,10 @@ package dev.hindsight.gateway.results;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.ByteWords;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.TermSpelling;
+import dev.hindsight.core.Terms;
 import dev.hindsight.core.ThreadLocalBuffers;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -97,6 +100,21 @@ final class Output {
     reserve(1);
     bytes[length++] = (byte) ascii;
     return this;
+  }
+
+  /** Writes the lowest so many bytes of a word. */
+  void putWord(long word, int count) {
+    reserve(Long.BYTES);
+    ByteWords.set(bytes, length, word);
+    length += count;
+  }
+
+  /** Writes a term's opening and text straight from its dictionary, and says whether it could. */
+  boolean spell(Terms terms, int id, TermSpelling spelling) {
+    reserve(TermSpelling.ROOM_BYTES);
+    int end = terms.spell(id, spelling, bytes, length);
+    length = Math.max(length, end);
+    return end >= 0;
   }
 
   Output put(String text) {

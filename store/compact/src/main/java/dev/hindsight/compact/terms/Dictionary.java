@@ -8,6 +8,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermSpelling;
 import dev.hindsight.storage.ShardView;
 import java.util.HashMap;
 import java.util.Map;
@@ -211,6 +212,11 @@ public final class Dictionary {
       } else {
         known.read(id, into);
       }
+    }
+
+    /** See {@link dev.hindsight.core.Terms#spell}. */
+    public int spell(int id, TermSpelling spelling, byte[] into, int at) {
+      return id <= base.count ? base.spell(id - 1, spelling, into, at) : -1;
     }
 
     /** Reads what reading some terms will, so that the misses overlap, and returns a sum of it. */

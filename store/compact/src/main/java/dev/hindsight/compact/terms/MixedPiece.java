@@ -6,6 +6,7 @@ import dev.hindsight.compact.memory.PackedSequence;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.TermSpelling;
 import java.util.stream.IntStream;
 
 /**
@@ -30,13 +31,26 @@ final class MixedPiece extends Piece {
 
   @Override
   void read(int index, Slice into) {
+    int own = ownIndex(index);
+    (own < 0 ? exceptions : regular).read(own < 0 ? ~own : own, into);
+  }
+
+  @Override
+  int spell(int index, TermSpelling spelling, byte[] into, int at) {
+    int own = ownIndex(index);
+    return own < 0 ? -1 : regular.spell(own, spelling, into, at);
+  }
+
+  @Override
+  SpelledStart spellStart(TermSpelling spelling) {
+    return regular.spellStart(spelling);
+  }
+
+  /** A term's number among the regular ones, or the complement of that among the exceptions. */
+  private int ownIndex(int index) {
     int last = places.lastUpTo(index, exceptions.count);
     long place = places.get(last);
-    if (place == index) {
-      exceptions.read(last, into);
-    } else {
-      regular.read(place > index ? index : index - last - 1, into);
-    }
+    return place == index ? ~last : place > index ? index : index - last - 1;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.hindsight.compact.memory.PackedSequence;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.TermSpelling;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -53,21 +54,54 @@ final class NumberPiece extends Piece {
 
   @Override
   void read(int index, Slice into) {
+    byte[] term = into.reserve(template.length);
+    System.arraycopy(template, 0, term, 0, template.length);
+    into.set(term, 0, writeDigits(index, term, 0));
+  }
+
+  @Override
+  int spell(int index, TermSpelling spelling, byte[] into, int at) {
+    byte[] start = start(spelling);
+    if (start.length == 0) {
+      return -1;
+    }
+    System.arraycopy(start, 0, into, at, start.length);
+    int term = at + start.length - template.length;
+    return term + writeDigits(index, into, term);
+  }
+
+  @Override
+  SpelledStart spellStart(TermSpelling spelling) {
+    int fixed = template.length;
+    byte[] letter = new byte[1 + Long.BYTES];
+    for (int at = 0, end; at < digits.length; at = end) {
+      fixed = Math.min(fixed, Byte.toUnsignedInt(digits[at]));
+      end = at + 2 + Byte.toUnsignedInt(digits[at + 1]);
+      for (int digit = at + 2; digit < end; digit++) {
+        letter[0] = digits[digit];
+        if (letter[0] != END && !spelling.isPlain(letter, 0, 1)) {
+          return SpelledStart.unfit(spelling);
+        }
+      }
+    }
+    return SpelledStart.of(spelling, template, fixed);
+  }
+
+  /** Writes a term's varying places over a template that starts somewhere, and gives its length. */
+  private int writeDigits(int index, byte[] into, int term) {
     long number = numbers == null ? first + index : numbers.get(index);
     int length = template.length;
-    byte[] term = into.reserve(length);
-    System.arraycopy(template, 0, term, 0, length);
     for (int at = 0; at < digits.length; ) {
       int place = Byte.toUnsignedInt(digits[at]);
       int radix = Byte.toUnsignedInt(digits[at + 1]);
       long rest = Math.unsignedMultiplyHigh(number, INVERSES[radix]);
       byte letter = digits[at + 2 + (int) (number - rest * radix)];
-      term[place] = letter;
+      into[term + place] = letter;
       length = letter == END ? place : length;
       number = rest;
       at += 2 + radix;
     }
-    into.set(term, 0, length);
+    return length;
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.TermSpelling;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +34,9 @@ public final class SortedRun {
   /** By piece, the start of its first term. */
   private final byte[][] fences;
 
+  /** By piece, 1 if reading a term may miss the cache, and otherwise 0. */
+  private final byte[] readsMemory;
+
   /** By page of numbers, the piece that has its first. */
   private final int[] pages;
 
@@ -41,9 +45,11 @@ public final class SortedRun {
     pieces = blobs.stream().map(blob -> Piece.of(blob, symbols)).toArray(Piece[]::new);
     starts = new int[pieces.length + 1];
     fences = new byte[pieces.length][];
+    readsMemory = new byte[pieces.length];
     Slice first = new Slice();
     for (int i = 0; i < pieces.length; i++) {
       starts[i + 1] = Math.addExact(starts[i], pieces[i].count);
+      readsMemory[i] = (byte) (pieces[i].addressOf(0, 0) == 0 ? 0 : 1);
       pieces[i].read(0, first);
       fences[i] = Arrays.copyOf(first.array(), Math.min(MOST_FENCE_BYTES, first.length()));
     }
@@ -70,33 +76,44 @@ public final class SortedRun {
     pieces[piece].read(index - starts[piece], into);
   }
 
+  int spell(int index, TermSpelling spelling, byte[] into, int at) {
+    int piece = pieceOf(index);
+    return pieces[piece].spell(index - starts[piece], spelling, into, at);
+  }
+
   /**
    * Brings what reading some terms will read into the cache, and returns a sum of it. It overwrites
    * their numbers.
    */
   long warm(int[] indexes, int count) {
-    Piece[] own = new Piece[Math.min(count, WARMED)];
+    // Most terms are numbers in a row, whose pieces read no memory.
+    int cold = 0;
+    for (int i = 0; i < count; i++) {
+      indexes[cold] = indexes[i];
+      cold += readsMemory[pieceOf(indexes[i])];
+    }
+    if (cold < 2) {
+      return 0;
+    }
+    int[] own = new int[Math.min(cold, WARMED)];
     long[] addresses = new long[own.length];
     long sum = 0;
-    for (int next = 0; next < count; ) {
-      int left = 0;
-      for (; next < count && left < own.length; next++) {
-        int piece = pieceOf(indexes[next]);
-        own[left] = pieces[piece];
-        indexes[left] = indexes[next] - starts[piece];
-        addresses[left] = own[left].addressOf(indexes[left], 0);
-        left += addresses[left] == 0 ? 0 : 1;
+    for (int from = 0; from < cold; from += WARMED) {
+      int left = Math.min(WARMED, cold - from);
+      for (int i = 0; i < left; i++) {
+        own[i] = pieceOf(indexes[from + i]);
+        indexes[i] = indexes[from + i] - starts[own[i]];
       }
-      for (int step = 1; left > 0; step++) {
-        sum += Memory.touch(addresses, left);
+      for (int step = 0; left > 0; step++) {
         int goOn = 0;
         for (int i = 0; i < left; i++) {
           own[goOn] = own[i];
           indexes[goOn] = indexes[i];
-          addresses[goOn] = own[i].addressOf(indexes[i], step);
+          addresses[goOn] = pieces[own[i]].addressOf(indexes[i], step);
           goOn += addresses[goOn] == 0 ? 0 : 1;
         }
         left = goOn;
+        sum += Memory.touch(addresses, left);
       }
     }
     return sum;

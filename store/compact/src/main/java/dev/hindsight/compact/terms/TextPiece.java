@@ -6,6 +6,7 @@ import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.TermSpelling;
 import java.util.Arrays;
 
 /**
@@ -22,6 +23,10 @@ final class TextPiece extends Piece {
   private static final int SHARED_WIDTH_BITS = 4;
   private static final int END_WIDTH_BITS = 5;
   private static final int WIDTHS_BITS = SHARED_WIDTH_BITS + END_WIDTH_BITS;
+
+  /** So many fit the room for a spelling, beside its start and what the term shares. */
+  private static final int MOST_SPELLED_CODES =
+      (TermSpelling.ROOM_BYTES - SpelledStart.MOST_BYTES - MOST_SHARED) / Symbols.ENTRY_BYTES - 2;
 
   private final Symbols symbols;
   private final byte[] prefix;
@@ -51,15 +56,10 @@ final class TextPiece extends Piece {
   /** Reads the whole term, or at least so many bytes of it. */
   private void read(int index, Slice into, int enough) {
     long block = blockOf(index);
-    int widths = (int) Memory.word(block);
-    int sharedWidth = widths & ((1 << SHARED_WIDTH_BITS) - 1);
-    int width = sharedWidth + ((widths >>> SHARED_WIDTH_BITS) & ((1 << END_WIDTH_BITS) - 1));
-    int place = index & (BLOCK - 1);
-    long entry = Memory.bits(block, WIDTHS_BITS + (long) place * width, width);
-    int start =
-        place == 0
-            ? 0
-            : (int) (Memory.bits(block, WIDTHS_BITS + (place - 1L) * width, width) >>> sharedWidth);
+    int sharedWidth = sharedWidthOf(block);
+    int width = widthOf(block);
+    long entry = entryOf(block, index & (BLOCK - 1), width);
+    int start = startOf(block, index & (BLOCK - 1), width, sharedWidth);
     int codes = Math.min(enough, (int) (entry >>> sharedWidth) - start);
     int shared = prefix.length + ((int) entry & ((1 << sharedWidth) - 1));
     long head = WIDTHS_BITS + (long) BLOCK * width;
@@ -68,6 +68,51 @@ final class TextPiece extends Piece {
     System.arraycopy(prefix, 0, term, 0, prefix.length);
     symbols.decode(block, head, MOST_SHARED, term, prefix.length, shared);
     into.set(term, 0, symbols.decode(block, own, codes, term, shared, enough));
+  }
+
+  @Override
+  int spell(int index, TermSpelling spelling, byte[] into, int at) {
+    byte[] opening = start(spelling);
+    long block = blockOf(index);
+    int sharedWidth = sharedWidthOf(block);
+    int width = widthOf(block);
+    long entry = entryOf(block, index & (BLOCK - 1), width);
+    int start = startOf(block, index & (BLOCK - 1), width, sharedWidth);
+    int codes = (int) (entry >>> sharedWidth) - start;
+    if (opening.length == 0 || codes > MOST_SPELLED_CODES) {
+      return -1;
+    }
+    System.arraycopy(opening, 0, into, at, opening.length);
+    int text = at + opening.length;
+    int shared = text + ((int) entry & ((1 << sharedWidth) - 1));
+    long head = WIDTHS_BITS + (long) BLOCK * width;
+    symbols.decode(block, head, MOST_SHARED, into, text, shared);
+    long own = head + (long) start * symbols.codeBits;
+    int end = symbols.decode(block, own, codes, into, shared, Integer.MAX_VALUE);
+    return spelling.isPlain(into, text, end) ? end : -1;
+  }
+
+  @Override
+  SpelledStart spellStart(TermSpelling spelling) {
+    return SpelledStart.of(spelling, prefix, prefix.length);
+  }
+
+  private static int sharedWidthOf(long block) {
+    return (int) Memory.word(block) & ((1 << SHARED_WIDTH_BITS) - 1);
+  }
+
+  /** The bits of a term's two fields together. */
+  private static int widthOf(long block) {
+    return sharedWidthOf(block) + (int) Memory.bits(block, SHARED_WIDTH_BITS, END_WIDTH_BITS);
+  }
+
+  private static long entryOf(long block, int place, int width) {
+    return Memory.bits(block, WIDTHS_BITS + (long) place * width, width);
+  }
+
+  /** The number of a term's first code in its block. */
+  private static int startOf(long block, int place, int width, int sharedWidth) {
+    return (int) (entryOf(block, Math.max(0, place - 1), width) >>> sharedWidth) & (-place >> 31);
   }
 
   @Override
@@ -100,12 +145,8 @@ final class TextPiece extends Piece {
       return step == 1 ? blockOf(index) : 0;
     }
     long block = blockOf(index);
-    int widths = (int) Memory.word(block);
-    int sharedWidth = widths & ((1 << SHARED_WIDTH_BITS) - 1);
-    int width = sharedWidth + ((widths >>> SHARED_WIDTH_BITS) & ((1 << END_WIDTH_BITS) - 1));
-    long end =
-        Memory.bits(block, WIDTHS_BITS + (long) (index & (BLOCK - 1)) * width, width)
-            >>> sharedWidth;
+    int width = widthOf(block);
+    long end = entryOf(block, index & (BLOCK - 1), width) >>> sharedWidthOf(block);
     return block + ((WIDTHS_BITS + (long) BLOCK * width + end * symbols.codeBits) >>> 3);
   }
 
