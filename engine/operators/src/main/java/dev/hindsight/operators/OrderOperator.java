@@ -278,14 +278,7 @@ final class OrderOperator implements Operator {
       return;
     }
     run.passed(4L * count);
-    int[] values = new int[count];
-    for (int i = 0; i < count; i++) {
-      values[i] = evaluators.get(key).value(run, all.columns(), order[from + i]);
-      if (hasNoRoomForKeys(run)) {
-        throw new KeysTooLong();
-      }
-      run.spend(1);
-    }
+    int[] values = valuesOf(run, all, order, from, count, key);
     Algebra.SortKey by = keys.get(key);
     long[] ranked =
         Fiber.offload(
@@ -297,6 +290,28 @@ final class OrderOperator implements Operator {
         start = end;
       }
     }
+  }
+
+  /** A key's value in each of some rows. */
+  private int[] valuesOf(Run run, Batch all, int[] order, int from, int count, int key) {
+    int[] values = new int[count];
+    int[] column =
+        keys.get(key).value() instanceof Operand.Variable(int slot) ? all.column(slot) : null;
+    if (column != null) {
+      for (int i = 0; i < count; i++) {
+        values[i] = column[order[from + i]];
+      }
+      run.spend(count);
+      return values;
+    }
+    for (int i = 0; i < count; i++) {
+      values[i] = evaluators.get(key).value(run, all.columns(), order[from + i]);
+      if (hasNoRoomForKeys(run)) {
+        throw new KeysTooLong();
+      }
+      run.spend(1);
+    }
+    return values;
   }
 
   /** Whether the key is a variable that has one value in all of some rows. */

@@ -12,6 +12,7 @@ public final class TupleSet {
   private static final int MOST_CACHED = 1 << 15;
 
   private static final int AT_A_TIME = 128;
+  private static final int LEAST_BY_COLUMNS = 8;
 
   private final int[][] columns;
   private int[] buckets = new int[16];
@@ -140,11 +141,51 @@ public final class TupleSet {
    */
   int addNew(int[][] source, int[] rows) {
     int before = size;
-    for (int row = 0; row < rows.length; row++) {
+    int row = 0;
+    if (columns.length > 1 && rows.length >= LEAST_BY_COLUMNS) {
+      long[] hashes = new long[Math.min(AT_A_TIME, rows.length)];
+      for (; row < rows.length && size + AT_A_TIME < MOST_CACHED / 4; row += AT_A_TIME) {
+        int count = Math.min(AT_A_TIME, rows.length - row);
+        if (2 * (size + count) >= buckets.length) {
+          // The other rows will probably be new as often.
+          long likely = (long) (size - before) * (rows.length - row) / Math.max(1, row);
+          grow(4 * Integer.highestOneBit(Math.clamp(size + likely, size + count, MOST_CACHED / 4)));
+        }
+        addByColumns(source, row, count, hashes, rows, before);
+      }
+    }
+    for (; row < rows.length; row++) {
       rows[size - before] = row;
       add(source, row);
     }
     return size - before;
+  }
+
+  /** Hashes some rows a column at a time, and adds them. There must be room for all. */
+  private void addByColumns(
+      int[][] source, int from, int count, long[] hashes, int[] fresh, int before) {
+    Arrays.fill(hashes, 0);
+    for (int place = 0; place < columns.length; place++) {
+      int[] column = source[place];
+      for (int i = 0; i < count; i++) {
+        hashes[i] = mix(hashes[i], column[from + i]);
+      }
+    }
+    int[] own = buckets;
+    for (int i = 0; i < count; i++) {
+      int bucket = bucket(hashes[i]);
+      while (own[bucket] != 0 && !holds(own[bucket] - 1, source, from + i)) {
+        bucket = (bucket + 1) & (own.length - 1);
+      }
+      if (own[bucket] == 0) {
+        for (int place = 0; place < columns.length; place++) {
+          columns[place][size] = source[place][from + i];
+        }
+        fresh[size - before] = from + i;
+        own[bucket] = ++size;
+      }
+    }
+    hashed = size;
   }
 
   /** Adds a batch with a column for each place, and gives those of its rows that were new. */
