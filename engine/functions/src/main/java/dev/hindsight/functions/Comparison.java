@@ -1,5 +1,6 @@
 package dev.hindsight.functions;
 
+import dev.hindsight.core.Terms;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,12 +58,28 @@ record Comparison(Formula left, Formula right, int outcomes, Formula general)
     if (right.isSameInAllRows() && !takes(fixed)) {
       return Condition.super.keep(row, rows, count);
     }
+    int[] ids = left instanceof Formula.Column(int slot) ? row.column(slot) : null;
+    if (ids != null && Scalar.type(fixed) == Scalar.IRI) {
+      return keepById(ids, (int) Scalar.unscaled(fixed), rows, count);
+    }
     long[] firsts = row.operand(true, count);
     left.scalars(row, rows, 0, count, firsts);
     row.rewind(count);
     return fixed == Scalar.NONE
         ? keepPairs(row, rows, count, firsts)
         : keepAgainst(fixed, row, rows, count, firsts);
+  }
+
+  /** An IRI equals itself, and differs from any other term. */
+  private int keepById(int[] ids, int iri, int[] rows, int count) {
+    boolean wantsEqual = outcomes == EQUAL;
+    int kept = 0;
+    for (int at = 0; at < count; at++) {
+      int id = ids[rows[at]];
+      rows[kept] = rows[at];
+      kept += id != Terms.UNBOUND && (id == iri) == wantsEqual ? 1 : 0;
+    }
+    return kept;
   }
 
   private int keepAgainst(long fixed, Row row, int[] rows, int count, long[] firsts) {

@@ -14,6 +14,8 @@ final class DistinctAccumulator implements Accumulator {
   private static final int BUCKETS_PER_CHECKPOINT = 1024;
   private static final int LARGE_TABLE = 1 << 22;
 
+  private static final int MOST_GUESSED = 1 << 14;
+
   private static final int WORD_BITS = 5;
   private static final byte[] NO_STATE = {};
 
@@ -55,7 +57,7 @@ final class DistinctAccumulator implements Accumulator {
       table[mask] |= bit;
       inner.add(scope, columns, row, group);
       if (2L * size * width > table.length) {
-        grow(scope);
+        grow(scope, size);
       }
     }
   }
@@ -70,6 +72,7 @@ final class DistinctAccumulator implements Accumulator {
     }
     int[] ids = columns[slot];
     int[] fresh = new int[groups.length];
+    int sizeBefore = size;
     int count = 0;
     for (int row = 0; row < groups.length; row++) {
       int mask = placeOf(groups[row] + 1, ids[row] >> WORD_BITS) + 2;
@@ -78,7 +81,8 @@ final class DistinctAccumulator implements Accumulator {
       fresh[count] = row;
       count += ~before >>> ids[row] & 1;
       if (before == 0 && 2L * ++size * width > table.length) {
-        grow(scope);
+        // The other rows will probably add entries as often.
+        grow(scope, size + (long) (size - sizeBefore) * (groups.length - row) / (row + 1));
       }
       if (row % BUCKETS_PER_CHECKPOINT == BUCKETS_PER_CHECKPOINT - 1) {
         scope.checkpoint();
@@ -153,10 +157,14 @@ final class DistinctAccumulator implements Accumulator {
     }
   }
 
-  private void grow(Scope scope) {
+  private void grow(Scope scope, long likelySize) {
     int[] old = table;
     // Copying costs more than the probes, so a small table grows in long steps.
-    table = new int[Math.multiplyExact(old.length < LARGE_TABLE / 4 ? 4 : 2, old.length)];
+    int length = Math.multiplyExact(old.length < LARGE_TABLE / 4 ? 4 : 2, old.length);
+    while (length < Math.min(2 * likelySize * width, MOST_GUESSED)) {
+      length *= 2;
+    }
+    table = new int[length];
     bucketMask = table.length / width - 1;
     scope.checkpoint();
     int visited = 0;
