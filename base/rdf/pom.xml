@@ -32,7 +32,6 @@
     <dependency>
       <groupId>com.github.luben</groupId>
       <artifactId>zstd-jni</artifactId>
-      <version>1.5.7-9</version>
     </dependency>
     <!-- Second parsers, which share no code with ours. -->
     <dependency>

@@ -1,10 +1,16 @@
 package dev.hindsight.operators;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,5 +50,26 @@ class TupleSetTest {
       }
     }
     assertEquals(expected.size(), set.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 10, 40, 1000})
+  void wideRowsAreNewOnlyOnce(int values) {
+    Random random = new Random(values);
+    TupleSet set = new TupleSet(3);
+    Set<List<Integer>> seen = new HashSet<>();
+    for (int step = 0; step < 60; step++) {
+      int size = random.nextInt(1 << random.nextInt(13));
+      int[][] rows = new int[3][];
+      Arrays.setAll(rows, _ -> random.ints(size, -1, values).toArray());
+      int[] fresh = new int[size];
+      int count = set.addNew(rows, fresh);
+      assertArrayEquals(
+          IntStream.range(0, size)
+              .filter(row -> seen.add(List.of(rows[0][row], rows[1][row], rows[2][row])))
+              .toArray(),
+          Arrays.copyOf(fresh, count));
+    }
+    assertEquals(seen.size(), set.size());
   }
 }

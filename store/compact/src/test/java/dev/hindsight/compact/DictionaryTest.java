@@ -1,13 +1,16 @@
 package dev.hindsight.compact;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
+import dev.hindsight.core.TermSpelling;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import java.io.IOException;
@@ -89,6 +92,39 @@ class DictionaryTest {
     }
   }
 
+  /** A format that marks where the text starts, and cannot carry a quote or a z. */
+  private static final TermSpelling MARKED =
+      new TermSpelling() {
+        @Override
+        public byte[] opening(Slice term) {
+          byte[] opening = Arrays.copyOfRange(term.array(), term.offset(), term.textOffset() + 1);
+          opening[opening.length - 1] = '>';
+          return opening;
+        }
+
+        @Override
+        public boolean isPlain(byte[] text, int start, int end) {
+          return IntStream.range(start, end).noneMatch(at -> text[at] == '"' || text[at] == 'z');
+        }
+      };
+
+  /** False if the view has no quick way to spell the term. It fails on a wrong spelling. */
+  private static boolean isSpelledRightly(ShardView view, int id) {
+    byte[] room = new byte[3 + TermSpelling.ROOM_BYTES];
+    int end = view.spell(id, MARKED, room, 3);
+    if (end >= 0) {
+      Slice term = new Slice();
+      view.read(id, term);
+      assertTrue(MARKED.isPlain(term.array(), term.textOffset(), term.end()));
+      assertEquals(
+          new String(MARKED.opening(term), ISO_8859_1)
+              + new String(
+                  term.array(), term.textOffset(), term.end() - term.textOffset(), ISO_8859_1),
+          new String(room, 3, end - 3, ISO_8859_1));
+    }
+    return end >= 0;
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 130, 18_000})
   void aBuildNumbersTermsInOrderAndFindsNoOthers(int each) throws IOException {
@@ -106,6 +142,8 @@ class DictionaryTest {
       List<Term> byId =
           Arrays.stream(ids).mapToObj(reads::term).filter(term -> !term.equals(PREDICATE)).toList();
       assertEquals(held.get(true).stream().sorted().toList(), byId);
+      long spelled = Arrays.stream(ids).filter(id -> isSpelledRightly(view, id)).count();
+      assertTrue(each < 1000 || spelled > ids.length / 3, spelled + " of " + ids.length);
       view.warmReads(ids, ids.length);
       held.get(false).forEach(term -> assertEquals(0, reads.id(term), term::toString));
     }

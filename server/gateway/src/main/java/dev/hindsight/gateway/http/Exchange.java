@@ -533,6 +533,7 @@ public final class Exchange {
     if (connection.isClosing()) {
       connection.timer.disarmIfClear();
     }
+    response.release();
     answerRoom.free();
     connection.endParking();
     memory.close();

@@ -5,7 +5,9 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a request's head says apart from what differs in each. Requests that say the same share one,
@@ -13,6 +15,7 @@ import java.util.Locale;
  *
  * @param headers all but those that {@link RequestHead} holds
  * @param mediaType the body's, in lower case without its parameters, or the empty string
+ * @param coding how the client would like a long response compressed, if at all
  */
 record RequestFields(
     String method,
@@ -21,11 +24,13 @@ record RequestFields(
     String mediaType,
     boolean isChunked,
     boolean keepsAlive,
-    boolean expectsContinue) {
+    boolean expectsContinue,
+    @Nullable ContentCoding coding) {
 
   /** Takes over the request's headers. */
   static RequestFields of(HttpRequest request) {
     String type = request.headers().get(HttpHeaderNames.CONTENT_TYPE, "");
+    List<String> codings = request.headers().getAll(HttpHeaderNames.ACCEPT_ENCODING);
     int end = type.indexOf(';');
     return new RequestFields(
         request.method().name(),
@@ -34,6 +39,7 @@ record RequestFields(
         (end < 0 ? type : type.substring(0, end)).strip().toLowerCase(Locale.ROOT),
         HttpUtil.isTransferEncodingChunked(request),
         HttpUtil.isKeepAlive(request),
-        HttpUtil.is100ContinueExpected(request));
+        HttpUtil.is100ContinueExpected(request),
+        codings.isEmpty() ? null : ContentCoding.chosenBy(String.join(",", codings)));
   }
 }

@@ -14,13 +14,8 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.AsciiString;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
-import java.util.zip.Deflater;
-import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** One response: sent whole, or in parts as fast as the client takes them. */
@@ -58,7 +53,7 @@ public final class Response {
   private boolean holdsWhole;
   private Consumer<Runnable> stalled = Runnable::run;
   private Runnable succeeding = () -> {};
-  private @Nullable Gzip gzip;
+  private @Nullable Compressor compressor;
   private @Nullable HeldAnswer held;
 
   Response(ClientConnection connection, RequestHead request, RequestMemory memory) {
@@ -124,7 +119,8 @@ public final class Response {
   /** Sends a part of a successful response, and waits while too much is unsent. */
   public void part(byte[] bytes, int length) {
     if (state == State.UNSENT) {
-      prepare(200, length);
+      prepare();
+      beginCompressing(length);
       if (holdsWhole || request.fields().version().equals(HttpVersion.HTTP_1_0)) {
         held = new HeldAnswer(memory.hold());
         state = State.HOLDING;
@@ -158,7 +154,10 @@ public final class Response {
 
   private void hold(byte[] bytes, int length, boolean last) {
     requireNonNull(held)
-        .add(gzip == null ? Arrays.copyOf(bytes, length) : gzip.compress(bytes, length, last));
+        .add(
+            compressor == null
+                ? Arrays.copyOf(bytes, length)
+                : compressor.compress(bytes, length, last));
   }
 
   private void sendHeld(byte[] last, int length) {
@@ -176,10 +175,7 @@ public final class Response {
     if (held != null) {
       held.discard();
     }
-    if (gzip != null) {
-      gzip.release();
-      gzip = null;
-    }
+    release();
     if (state == State.HOLDING) {
       headers.remove(HttpHeaderNames.CONTENT_ENCODING);
       state = State.UNSENT;
@@ -213,7 +209,7 @@ public final class Response {
       if (status < HttpResponseStatus.BAD_REQUEST.code()) {
         succeeding.run();
       }
-      prepare(status, length);
+      prepare();
       last = whole(status, bytes, length);
     }
     state = State.ENDED;
@@ -256,7 +252,7 @@ public final class Response {
     }
   }
 
-  private void prepare(int status, int firstLength) {
+  private void prepare() {
     if (connection.isDraining()
         || !request.fields().keepsAlive()
         || (!continued && request.fields().expectsContinue())) {
@@ -271,13 +267,31 @@ public final class Response {
     if (headers.get(HttpHeaderNames.CACHE_CONTROL) == null) {
       headers.add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
     }
-    String encodings = request.fields().headers().get(HttpHeaderNames.ACCEPT_ENCODING);
-    if (encodings != null
-        && status == 200
-        && firstLength >= MIN_COMPRESSED_BYTES
-        && new Preferences(encodings).score("gzip") > 0) {
-      headers.set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
-      gzip = Gzip.create();
+  }
+
+  private @Nullable ContentCoding codingFor(int status, int firstLength) {
+    return status == 200 && firstLength >= MIN_COMPRESSED_BYTES ? request.fields().coding() : null;
+  }
+
+  /** While memory is too short for a compressor, the answer goes as it is. */
+  private void beginCompressing(int firstLength) {
+    ContentCoding coding = codingFor(200, firstLength);
+    if (coding != null && memory.hold().tryResize(coding.streamBytes)) {
+      announce(coding);
+      compressor = new Compressor(coding);
+    }
+  }
+
+  private void announce(ContentCoding coding) {
+    headers.set(HttpHeaderNames.CONTENT_ENCODING, coding.token);
+    headers.add(HttpHeaderNames.VARY, HttpHeaderNames.ACCEPT_ENCODING);
+  }
+
+  /** Frees what it holds outside the heap. */
+  void release() {
+    if (compressor != null) {
+      compressor.release();
+      compressor = null;
     }
   }
 
@@ -287,8 +301,14 @@ public final class Response {
 
   /** The head and the body in one buffer, which leaves in one plain send and one TLS record. */
   private ByteBuf whole(int status, byte[] bytes, int length) {
-    byte[] body = gzip == null ? bytes : gzip.compress(bytes, length, true);
-    int bodyLength = gzip == null ? length : body.length;
+    ContentCoding coding = codingFor(status, length);
+    byte[] body = bytes;
+    int bodyLength = length;
+    if (coding != null) {
+      body = coding.compress(bytes, length);
+      bodyLength = body.length;
+      announce(coding);
+    }
     boolean hasBody =
         status != HttpResponseStatus.NO_CONTENT.code()
             && status != HttpResponseStatus.NOT_MODIFIED.code();
@@ -301,8 +321,8 @@ public final class Response {
   }
 
   private ByteBuf chunk(byte[] bytes, int length, boolean last) {
-    byte[] part = gzip == null ? bytes : gzip.compress(bytes, length, last);
-    int partLength = gzip == null ? length : part.length;
+    byte[] part = compressor == null ? bytes : compressor.compress(bytes, length, last);
+    int partLength = compressor == null ? length : part.length;
     if (!wantsBody()) {
       return Unpooled.EMPTY_BUFFER;
     }
@@ -314,41 +334,5 @@ public final class Response {
       chunk.writeBytes(size).writeBytes(part, 0, partLength).writeBytes(LINE_END);
     }
     return last ? chunk.writeBytes(LAST_CHUNK) : chunk;
-  }
-
-  private static final class Gzip extends GZIPOutputStream {
-    private final ByteArrayOutputStream compressed;
-
-    private Gzip(ByteArrayOutputStream compressed) throws IOException {
-      super(compressed, 8192);
-      this.compressed = compressed;
-      def.setLevel(Deflater.BEST_SPEED);
-    }
-
-    static Gzip create() {
-      try {
-        return new Gzip(new ByteArrayOutputStream());
-      } catch (IOException impossible) {
-        throw new UncheckedIOException(impossible);
-      }
-    }
-
-    byte[] compress(byte[] bytes, int length, boolean last) {
-      try {
-        write(bytes, 0, length);
-        if (last) {
-          close();
-        }
-      } catch (IOException impossible) {
-        throw new UncheckedIOException(impossible);
-      }
-      byte[] part = compressed.toByteArray();
-      compressed.reset();
-      return part;
-    }
-
-    void release() {
-      def.end();
-    }
   }
 }

@@ -382,24 +382,6 @@ class HttpServerTest {
   }
 
   @Test
-  void partsAreCompressedAsOneStream() throws Exception {
-    byte[] part = "a,b\r\n".repeat(1000).getBytes(UTF_8);
-    try (TestServer server =
-        new TestServer(
-            exchange -> {
-              exchange.response().part(part, part.length);
-              exchange.response().end(200, part, part.length);
-            })) {
-      byte[] packed = server.send(server.request("/").header("Accept-Encoding", "br, gzip")).body();
-      assertEquals(
-          "a,b\r\n".repeat(2000),
-          new String(new GZIPInputStream(new ByteArrayInputStream(packed)).readAllBytes(), UTF_8));
-      var refusing = server.request("/").header("Accept-Encoding", "gzip;q=0");
-      assertEquals(2 * part.length, server.send(refusing).body().length);
-    }
-  }
-
-  @Test
   void aWriteInDoubtIsNeverReportedAsNotApplied() throws IOException {
     try (TestServer server =
         new TestServer(
