@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +100,7 @@ final class Intersection {
   }
 
   private static boolean isDead(JoinStep closing, int slot) {
-    return IntStream.of(closing.dead()).anyMatch(dead -> dead == slot);
+    return Arrays.binarySearch(closing.dead(), slot) >= 0;
   }
 
   private AdjacencyLists listsOf(MatchOperator own, int slot) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * One member of a conjunction in its place in an order, and the rest of that order.
  *
  * @param placed the members that ran before it
+ * @param dead the slots that nothing reads after it, in order
  * @param rivals the later patterns that could bind one of its variables in its place
  * @param fanOut the rows for each row in that a sample has shown, or 0
  */

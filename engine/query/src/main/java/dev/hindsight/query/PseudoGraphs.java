@@ -64,7 +64,11 @@ public record PseudoGraphs(Predicate<Term> holdsTriples) {
   public void check(Shape shape, Term[] parameters, Dataset dataset) {
     checkAll(dataset.defaultGraphs());
     checkAll(dataset.namedGraphs());
-    if (Stream.of(parameters).noneMatch(PseudoGraphs::mayHoldOne)) {
+    boolean mayNameOne = false;
+    for (Term parameter : parameters) {
+      mayNameOne |= mayHoldOne(parameter);
+    }
+    if (!mayNameOne) {
       return;
     }
     Set<Operand> names =

@@ -80,6 +80,7 @@ public final class Colocations {
   private volatile Proofs proofs = Proofs.NONE;
   private volatile @Nullable Catalog heard;
   private volatile boolean proving;
+  private volatile long bytes;
 
   /** The proofs that a query of a version may use. */
   public Proofs at(long version) {
@@ -100,17 +101,26 @@ public final class Colocations {
           drop(subjects);
         }
       }
+      if (!held.isEmpty()) {
+        weigh();
+      }
     }
   }
 
   synchronized void jumped(Catalog to) {
     heard = to;
     held.clear();
+    weigh();
     proofs = Proofs.NONE;
   }
 
-  synchronized long bytesHeld() {
-    return held.values().stream().mapToLong(SharedSubjects::bytes).sum();
+  /** Every loop asks whenever it books memory, so it takes no lock. */
+  long bytesHeld() {
+    return bytes;
+  }
+
+  private void weigh() {
+    bytes = held.values().stream().mapToLong(SharedSubjects::bytes).sum();
   }
 
   /** Hears that a run has taken about so many rows through a star's patterns one by one. */
@@ -183,6 +193,7 @@ public final class Colocations {
     }
     SharedSubjects subjects = new SharedSubjects(stores, room);
     held.put(stores, subjects);
+    weigh();
     return subjects;
   }
 
@@ -218,6 +229,7 @@ public final class Colocations {
     if (proven.isEmpty() || !isUsable(subjects)) {
       drop(subjects);
     }
+    weigh();
     tried.forEach(predicate -> settle(subjects.stores, predicate, proven.contains(predicate)));
   }
 
@@ -254,6 +266,7 @@ public final class Colocations {
 
   private void drop(SharedSubjects subjects) {
     if (held.remove(subjects.stores, subjects)) {
+      weigh();
       if (subjects.hasOverflowed()) {
         outgrown.put(subjects.stores, subjects.outgrown());
       }

@@ -204,10 +204,10 @@ public final class Snapshots {
         return;
       }
       due = true;
-      waiterLoop =
-          next.batches.stream().anyMatch(batch -> batch.loop == callerLoop)
-              ? callerLoop
-              : next.batches.getFirst().loop;
+      waiterLoop = next.batches.getFirst().loop;
+      for (Batch batch : next.batches) {
+        waiterLoop = batch.loop == callerLoop ? callerLoop : waiterLoop;
+      }
       delayNanos = beganNanos + pace() - Time.nanos();
     }
     ScheduledExecutorService home = requireNonNullElse(members.sideLoop(), waiterLoop);
