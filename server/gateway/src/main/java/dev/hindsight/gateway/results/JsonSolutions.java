@@ -2,6 +2,8 @@ package dev.hindsight.gateway.results;
 
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +20,11 @@ final class JsonSolutions implements SolutionWriter {
   private final List<String> variables;
   private final byte[] head;
 
-  /** The variables' names in quotes. */
-  private final byte[][] names;
+  /** The variables' names in quotes, and then room to read words past the last. */
+  private final byte[] names;
+
+  /** Where each name starts, and where the last ends. */
+  private final int[] nameStarts;
 
   private JsonSolutions(List<String> variables) {
     this.variables = variables;
@@ -29,10 +34,13 @@ final class JsonSolutions implements SolutionWriter {
             "{\"head\":{\"vars\":["
                 + (variables.isEmpty() ? "" : '"' + String.join("\",\"", variables) + '"')
                 + "]},\"results\":{\"bindings\":[");
-    names = new byte[variables.size()][];
-    for (int column = 0; column < names.length; column++) {
-      names[column] = Output.encode('"' + variables.get(column) + '"');
+    nameStarts = new int[variables.size() + 1];
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    for (int column = 0; column < variables.size(); column++) {
+      all.writeBytes(Output.encode('"' + variables.get(column) + '"'));
+      nameStarts[column + 1] = all.size();
     }
+    names = Arrays.copyOf(all.toByteArray(), all.size() + Output.SHORT_BYTES);
   }
 
   /**
@@ -69,7 +77,7 @@ final class JsonSolutions implements SolutionWriter {
         empty = false;
         if (!out.repeat(column, id)) {
           int start = out.length();
-          out.put(names[column]);
+          out.putShort(names, nameStarts[column], nameStarts[column + 1]);
           if (out.spell(terms, id, JsonSpelling.INSTANCE)) {
             out.putWord('"' | '}' << 8, 2);
           } else {

@@ -26,6 +26,8 @@ final class Output {
   /** Escapes make a piece up to six times as long. */
   private static final int PIECE_BYTES = 8 << 10;
 
+  static final int SHORT_BYTES = 2 * Long.BYTES;
+
   static final ThreadLocalBuffers<Output> SPARES =
       new ThreadLocalBuffers<>(
           MOST_SPARES,
@@ -100,6 +102,18 @@ final class Output {
     reserve(1);
     bytes[length++] = (byte) ascii;
     return this;
+  }
+
+  /** Writes a text that is mostly short. Its array goes on for {@link #SHORT_BYTES} after it. */
+  void putShort(byte[] text, int start, int end) {
+    if (end - start > SHORT_BYTES) {
+      put(text, start, end);
+      return;
+    }
+    reserve(SHORT_BYTES);
+    ByteWords.set(bytes, length, ByteWords.get(text, start));
+    ByteWords.set(bytes, length + Long.BYTES, ByteWords.get(text, start + Long.BYTES));
+    length += end - start;
   }
 
   /** Writes the lowest so many bytes of a word. */
