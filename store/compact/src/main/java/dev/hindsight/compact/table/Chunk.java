@@ -292,16 +292,18 @@ public final class Chunk {
     return (long) (int) list * rowFields.width();
   }
 
-  boolean hasLoudChanges() {
-    return marks != null;
+  /** For {@link #isMarked}. Null if it has no loud change. */
+  long @Nullable [] marks() {
+    return marks;
   }
 
   /** False only if no loud change has the key. */
   boolean mayBeChanged(int key) {
     long[] words = marks;
-    if (words == null) {
-      return false;
-    }
+    return words != null && isMarked(words, key);
+  }
+
+  static boolean isMarked(long[] words, int key) {
     long hash = hashOf(key);
     return (~words[wordOf(hash, words)] & bitsOf(hash)) == 0;
   }

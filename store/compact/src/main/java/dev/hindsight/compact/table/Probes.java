@@ -21,6 +21,8 @@ public final class Probes implements ShardView.Stretch {
   /** In place of a count: the list needs a scan. */
   private static final int IRREGULAR = -1;
 
+  private static final int NOT_SINGLES = -1;
+
   private static final int MOST_NEAR_GAP = 64;
 
   /** So many look-ups in one chunk bring most of it into the cache. */
@@ -63,6 +65,11 @@ public final class Probes implements ShardView.Stretch {
   /** By row, its entry; or -1 for a row with a term that is unbound or unknown. */
   private int[] entries = {};
 
+  private int entryCount;
+
+  /** If every row has an entry, and no entry two matches: the matches of all entries. */
+  private int singles = NOT_SINGLES;
+
   private int firstRow;
   private int endRow;
 
@@ -82,6 +89,7 @@ public final class Probes implements ShardView.Stretch {
   /** Forgets the rows that it has looked up. */
   public void clear() {
     firstRow = endRow = 0;
+    singles = NOT_SINGLES;
   }
 
   /** Looks up rows from one on. Where there is no column, a constant stands in. */
@@ -103,11 +111,12 @@ public final class Probes implements ShardView.Stretch {
     int[] ownValues = values;
     int[] ofRows = entries;
     int leastValue = valued ? 1 : 0;
+    int unknown = 0;
     for (int row = from, end = endRow, lastKey = 0, lastValue = 0; row < end; row++) {
       int ownKey = keyColumn == null ? key : keyColumn[row];
       int ownValue = valueColumn == null ? value : valueColumn[row];
       if (ownKey <= 0 || ownValue < leastValue) {
-        ofRows[row - from] = -1;
+        ofRows[row - from] = unknown = -1;
         continue;
       }
       // Whether a row repeats the one before is hard to predict, so it is written either way.
@@ -120,6 +129,15 @@ public final class Probes implements ShardView.Stretch {
     if (count == 0 || !lookUpTogether(in, count, valued, size >= MANY_ROWS)) {
       lookUpApart(in, count, valued);
     }
+    int longest = 0;
+    int sum = 0;
+    int[] lengths = counts;
+    for (int entry = 0; entry < count; entry++) {
+      longest |= lengths[entry];
+      sum += lengths[entry];
+    }
+    entryCount = count;
+    singles = unknown == 0 && longest >>> 1 == 0 ? sum : NOT_SINGLES;
   }
 
   /** Keys that lie in a few chunks need few steps each, a chunk at a time. */
@@ -196,8 +214,9 @@ public final class Probes implements ShardView.Stretch {
   /** Marks a chunk's entries that may have changed, and if asked those that go on in the next. */
   private void markIrregular(Table in, int index, int count, boolean mayContinue) {
     Chunk chunk = in.chunks[index];
-    for (int entry = chunk.hasLoudChanges() ? 0 : count; entry < count; entry++) {
-      if (chunk.mayBeChanged(keys[entry]) && chunks[entry] == chunk) {
+    long[] marks = chunk.marks();
+    for (int entry = 0; marks != null && entry < count; entry++) {
+      if (Chunk.isMarked(marks, keys[entry]) && chunks[entry] == chunk) {
         counts[entry] = IRREGULAR;
       }
     }
@@ -290,6 +309,9 @@ public final class Probes implements ShardView.Stretch {
   /** See {@link ShardView.Cursor#stretch}. */
   public ShardView.@Nullable Stretch stretch(int from, boolean oneEach, int inAllAtMost) {
     mostEach = oneEach ? 1 : Integer.MAX_VALUE;
+    if (singles != NOT_SINGLES && from == firstRow && endRow - from <= inAllAtMost) {
+      return stretchOfSingles();
+    }
     int row = from;
     int matches = 0;
     long own = 0;
@@ -313,6 +335,18 @@ public final class Probes implements ShardView.Stretch {
     stretchEnd = row;
     mostMatches = matches;
     return row == from ? null : this;
+  }
+
+  private ShardView.@Nullable Stretch stretchOfSingles() {
+    int rows = endRow - firstRow;
+    int matches = rows == entryCount ? singles : 0;
+    for (int row = rows == entryCount ? rows : 0; row < rows; row++) {
+      matches += counts[entries[row]];
+    }
+    stretchStart = firstRow;
+    stretchEnd = endRow;
+    mostMatches = matches;
+    return rows == 0 ? null : this;
   }
 
   /** See {@link ShardView.Cursor#matchesOf}. */
@@ -358,6 +392,31 @@ public final class Probes implements ShardView.Stretch {
 
   @Override
   public int read(int @Nullable [] into, int[] rows, int from) {
+    return singles != NOT_SINGLES && stretchStart == firstRow && stretchEnd == endRow
+        ? readSingles(into, rows, from)
+        : readLists(into, rows, from);
+  }
+
+  /** Whether a row has its match is hard to predict, so it is written either way. */
+  private int readSingles(int @Nullable [] into, int[] rows, int from) {
+    int[] ofRows = entries;
+    int[] lengths = counts;
+    int[] firsts = firstValues;
+    int limit = from + mostMatches;
+    for (int at = from, row = 0, first = firstRow; at < limit; row++) {
+      int entry = ofRows[row];
+      rows[at] = first + row;
+      if (into != null) {
+        into[at] = firsts[entry];
+      }
+      at += lengths[entry];
+    }
+    lookUps = entryCount;
+    entriesRead = singles;
+    return limit;
+  }
+
+  private int readLists(int @Nullable [] into, int[] rows, int from) {
     int[] ofRows = entries;
     int[] lengths = counts;
     int[] firsts = firstValues;
