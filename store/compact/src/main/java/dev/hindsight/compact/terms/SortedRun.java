@@ -24,6 +24,9 @@ public final class SortedRun {
   private static final int WARMED = 32;
   private static final int MOST_FENCE_BYTES = 256;
 
+  /** A piece that is no larger is soon in the cache if its terms are much read. */
+  private static final int MOST_CACHED_BYTES = 24 << 10;
+
   final int count;
   final Symbols symbols;
   private final Piece[] pieces;
@@ -49,7 +52,7 @@ public final class SortedRun {
     Slice first = new Slice();
     for (int i = 0; i < pieces.length; i++) {
       starts[i + 1] = Math.addExact(starts[i], pieces[i].count);
-      readsMemory[i] = (byte) (pieces[i].addressOf(0, 0) == 0 ? 0 : 1);
+      readsMemory[i] = (byte) (pieces[i].blob.bytes() > MOST_CACHED_BYTES ? 1 : 0);
       pieces[i].read(0, first);
       fences[i] = Arrays.copyOf(first.array(), Math.min(MOST_FENCE_BYTES, first.length()));
     }
@@ -86,7 +89,7 @@ public final class SortedRun {
    * their numbers.
    */
   long warm(int[] indexes, int count) {
-    // Most terms are numbers in a row, whose pieces read no memory.
+
     int cold = 0;
     for (int i = 0; i < count; i++) {
       indexes[cold] = indexes[i];
