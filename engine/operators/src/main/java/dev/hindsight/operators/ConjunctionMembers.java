@@ -47,6 +47,10 @@ final class ConjunctionMembers {
   private final long[] binds;
   private final long[] needs;
   private final long[] after;
+
+  /** Of a pattern, the variables that are its subject or object. Of any other member, none. */
+  private final long[] ends;
+
   private final double[] domains;
 
   // The unions of those, for any set of members.
@@ -83,12 +87,16 @@ final class ConjunctionMembers {
     binds = new long[count];
     needs = new long[count];
     after = new long[count];
+    ends = new long[count];
     for (int at = 0; at < count; at++) {
       Plan.Member member = members.get(at);
       mentions[at] = mask(member.mentions());
       binds[at] = mask(member.binds());
       needs[at] = mask(member.needs());
       after[at] = member.after();
+      if (operators[at] instanceof MatchOperator pattern) {
+        ends[at] = mask(new int[] {pattern.slot(0), pattern.slot(2)});
+      }
     }
     allMentions = new Unions(mentions);
     allBinds = new Unions(binds);
@@ -280,12 +288,16 @@ final class ConjunctionMembers {
    * bound to one of its new variables.
    */
   long rivals(int member, long placed) {
+    long bound = bound(placed);
+    long fresh = (ends[member] & bound) == 0 ? 0 : mentions[member] & ~bound;
     long rivals = 0;
-    for (long rest = extendsRows(member, placed) ? ready(placed) & ~(1L << member) : 0;
+    for (long rest = fresh == 0 ? 0 : all & ~placed & ~(1L << member);
         rest != 0;
         rest &= rest - 1) {
       int other = Long.numberOfTrailingZeros(rest);
-      if ((mentions[other] & fresh(member, placed)) != 0 && extendsRows(other, placed)) {
+      if ((mentions[other] & fresh) != 0
+          && (ends[other] & bound) != 0
+          && ((after[other] & ~placed) | (needs[other] & ~bound)) == 0) {
         rivals |= 1L << other;
       }
     }
@@ -331,16 +343,6 @@ final class ConjunctionMembers {
     }
   }
 
-  private boolean extendsRows(int member, long placed) {
-    return operators[member] instanceof MatchOperator pattern
-        && (ends(pattern) & bound(placed)) != 0;
-  }
-
-  /** The variables that are a pattern's subject or object. */
-  private long ends(MatchOperator pattern) {
-    return mask(new int[] {pattern.slot(0), pattern.slot(2)});
-  }
-
   /**
    * Whether it can follow members with these variables, with no others bound and for all rows at
    * once.
@@ -349,8 +351,8 @@ final class ConjunctionMembers {
     if (walks(member)) {
       return needs[member] != 0 && (needs[member] & ~side) == 0;
     }
-    return operators[member] instanceof MatchOperator pattern
-        ? (ends(pattern) & side) != 0
+    return operators[member] instanceof MatchOperator
+        ? (ends[member] & side) != 0
         : (mentions[member] & ~side) == 0
             && get(member).plan() instanceof Plan.Filter(var condition)
             && condition.isDeterministic();

@@ -4,6 +4,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.http.Exchange;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -51,8 +52,14 @@ enum Route {
   @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
   private final List<Need> needs;
 
+  @SuppressWarnings("ImmutableEnumChecker") // It is filled once.
+  private final Map<String, Right> rights = new HashMap<>();
+
   Route(Need... needs) {
     this.needs = List.of(needs);
+    for (Need need : needs) {
+      need.methods.forEach(method -> rights.put(method, need.right));
+    }
   }
 
   private static Need needs(Right right, String... methods) {
@@ -61,10 +68,9 @@ enum Route {
 
   /** Refuses a request for whose method no right is declared. */
   Right rightFor(Exchange exchange) {
-    for (Need need : needs) {
-      if (need.methods.contains(exchange.method())) {
-        return need.right;
-      }
+    Right right = rights.get(exchange.method());
+    if (right != null) {
+      return right;
     }
     throw exchange.wrongMethod(needs.stream().flatMap(need -> need.methods.stream()).toList());
   }
