@@ -102,6 +102,8 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Earlier releases' ledgers](ledger-migration.md) | Their logs are replayed, read-only, into today's state, and a majority of their members must vouch for the one that is taken. |
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |
 | [Growing backups](growing-backups.md) | Changes are appended under a small head, and a standby moves its position in the commit of its data. |
+| [The difference of a replacement](difference-of-a-replacement.md) | The gateway joins the file with the store, and the ledger checks that the store is unchanged. |
+| [Sources](sources.md) | A setting names the gateway that refreshes, and outcomes travel outside the ledger. |
 | [Patches](patches.md) | Only the last row of each quad is loaded, and our own parser reads it. |
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
 | [Keeping states](keeping-states.md) | A small clear's count is an ordinary read, and nodes that share a disk agree on a reserve without knowing of each other. |

@@ -41,3 +41,17 @@ tests:
           - { labels: '{alertname="HindsightRequestsTimeOut", instance="late"}', value: 1 }
           - { labels: '{alertname="HindsightRequestsFail", instance="left"}', value: 1 }
           - { labels: '{alertname="HindsightVersionWentBack", instance="back"}', value: 1 }
+  - interval: 1m
+    input_series:
+      - { series: 'hindsight_source_age_seconds{job="hindsight", instance="g1", store="down"}', values: 0+60x30 }
+      - { series: 'hindsight_source_failed_refreshes{job="hindsight", instance="g1", store="down"}', values: 0+1x30 }
+      - { series: 'hindsight_source_max_age_seconds{job="hindsight", instance="g1", store="down"}', values: 600x30 }
+      - { series: 'hindsight_source_age_seconds{job="hindsight", instance="g1", store="well"}', values: 100x30 }
+      - { series: 'hindsight_source_failed_refreshes{job="hindsight", instance="g1", store="well"}', values: 0x30 }
+      - { series: 'hindsight_source_max_age_seconds{job="hindsight", instance="g1", store="well"}', values: 600x30 }
+    promql_expr_test:
+      - expr: count by (alertname, store) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="HindsightSourceFailing", store="down"}', value: 1 }
+          - { labels: '{alertname="HindsightSourceTooOld", store="down"}', value: 1 }

@@ -128,6 +128,23 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Over 1 in 10 requests to /{{ $labels.route }} on {{ $labels.instance }} end with {{ $labels.code }}."
+      # Every gateway reports every source, and the youngest age is the right one.
+      - alert: HindsightSourceFailing
+        expr: >-
+          min by (job, store) (hindsight_source_age_seconds)
+          and max by (job, store) (hindsight_source_failed_refreshes) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Refreshes of store {{ $labels.store }} fail, and its data is {{ $value | humanizeDuration }} old."
+      - alert: HindsightSourceTooOld
+        expr: >-
+          min by (job, store) (hindsight_source_age_seconds)
+          > max by (job, store) (hindsight_source_max_age_seconds)
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Queries that need store {{ $labels.store }} fail, since its data is {{ $value | humanizeDuration }} old."
       - alert: HindsightQueriesSlow
         expr: >-
           histogram_quantile(0.99,

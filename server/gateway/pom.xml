@@ -11,6 +11,10 @@
   <description>SPARQL over HTTP.</description>
   <dependencies>
     <dependency>
+      <groupId>commons-codec</groupId>
+      <artifactId>commons-codec</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.hindsight</groupId>
       <artifactId>hindsight-learning</artifactId>
       <version>${project.version}</version>

@@ -141,7 +141,7 @@ public final class LastRows implements AutoCloseable {
   }
 
   /** Another gateway may well take the request, or this one once it has room. */
-  private static HindsightException diskFailed(IOException cause) {
+  static HindsightException diskFailed(IOException cause) {
     return new HindsightException(
         ErrorCode.NOT_READY, "the disk for scratch files failed: " + cause.getMessage(), cause);
   }

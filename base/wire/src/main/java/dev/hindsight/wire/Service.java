@@ -24,7 +24,8 @@ public enum Service {
   SHAPES,
   HIGH_WATER,
   QUERY_HISTORY,
-  TABLES;
+  TABLES,
+  SOURCES;
 
   /** Whether its callers go in rounds and bunches, and so expect to wait some milliseconds. */
   boolean isPaced() {

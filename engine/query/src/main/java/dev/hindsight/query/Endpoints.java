@@ -12,7 +12,7 @@ import java.util.Map;
 public interface Endpoints {
   /** Refuses every address. */
   Endpoints NONE =
-      (endpoint, _, _, _) -> {
+      (endpoint, _, _, _, _) -> {
         throw new HindsightException(
             ErrorCode.ADDRESS_NOT_ALLOWED, "SERVICE may not reach <" + endpoint + ">");
       };
@@ -35,6 +35,11 @@ public interface Endpoints {
     void close();
   }
 
-  /** Sends a SELECT query. The account is charged for what is being read of the answer. */
-  Solutions select(String endpoint, String query, Deadline deadline, MemoryAccount account);
+  /**
+   * Sends a SELECT query. The account is charged for what is being read of the answer.
+   *
+   * @param stores the mask of those that its caller may read, whose sources' credentials it may use
+   */
+  Solutions select(
+      String endpoint, String query, long stores, Deadline deadline, MemoryAccount account);
 }

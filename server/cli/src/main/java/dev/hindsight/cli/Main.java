@@ -19,6 +19,7 @@ import dev.hindsight.cli.client.QueriesCommand;
 import dev.hindsight.cli.client.QueryCommand;
 import dev.hindsight.cli.client.RollbackCommand;
 import dev.hindsight.cli.client.ShapesCommand;
+import dev.hindsight.cli.client.SourceCommand;
 import dev.hindsight.cli.client.StoresCommand;
 import dev.hindsight.cli.client.TokenCommand;
 import dev.hindsight.cli.client.UpdateCommand;
@@ -66,6 +67,7 @@ public final class Main {
           StandbyCommand.class,
           PromoteCommand.class,
           RollbackCommand.class,
+          SourceCommand.class,
           StoresCommand.class,
           CopiesCommand.class,
           ApiCommand.class,

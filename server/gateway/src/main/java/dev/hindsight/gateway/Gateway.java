@@ -47,6 +47,11 @@ import dev.hindsight.gateway.routes.Readiness;
 import dev.hindsight.gateway.routes.ReplicaCensus;
 import dev.hindsight.gateway.routes.Router;
 import dev.hindsight.gateway.routes.RunningRoutes;
+import dev.hindsight.gateway.routes.SourceRoutes;
+import dev.hindsight.gateway.sources.AgeGate;
+import dev.hindsight.gateway.sources.Refresher;
+import dev.hindsight.gateway.sources.Source;
+import dev.hindsight.gateway.sources.StatusBoard;
 import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
@@ -114,6 +119,7 @@ public final class Gateway implements AutoCloseable {
   private final Probes probes;
   private final Router router;
   private final StrayGraphs strays;
+  private final Refresher refresher;
   private final @Nullable CertificateWatch certificate;
   private final HttpServer server;
 
@@ -132,7 +138,10 @@ public final class Gateway implements AutoCloseable {
     QueryEngine engine =
         new QueryEngine(
             network,
-            new RemoteEndpoints(fetcher, workers),
+            new RemoteEndpoints(
+                fetcher,
+                workers,
+                (endpoint, stores) -> Source.credentialFor(ledger.latest(), endpoint, stores)),
             QueryEngine.Limits.DEFAULT,
             settings.scratch(),
             () ->
@@ -199,12 +208,15 @@ public final class Gateway implements AutoCloseable {
               demands.dropShapes();
               views.dropShapes();
             }));
+    StatusBoard sources =
+        new StatusBoard(
+            network, gateways, settings.auditFile().resolveSibling(network.self() + ".sources"));
     Backend backend =
         new Backend(
             ledger,
             past,
             new HandoverLease(ledger),
-            views,
+            new AgeGate(views, sources),
             copies,
             served,
             views::predictedMicros,
@@ -220,6 +232,8 @@ public final class Gateway implements AutoCloseable {
     history =
         new QueryHistory(
             settings.auditFile().resolveSibling(network.self() + ".query-history"), ledger);
+    refresher = new Refresher(network, backend, views, sources, audit);
+    network.serve(Service.SOURCES, refresher);
     probes = new Probes(backend, readiness, nodeDirectory, network.self());
     Reporter reporter = new Reporter(ledger, copies, settings.copies(), demands, served::all);
     network.serve(
@@ -249,6 +263,7 @@ public final class Gateway implements AutoCloseable {
               all.putAll(results.metrics());
               all.putAll(views.metrics());
               all.putAll(waits.metrics());
+              all.putAll(sources.metrics(ledger.latest()));
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               all.put("hindsight_audit_lost_lines_total", audit.lost());
               all.put("hindsight_audit_overdue_lines", audit.overdue());
@@ -269,6 +284,7 @@ public final class Gateway implements AutoCloseable {
                 network, gateways, settings.copies(), copies, membership, demands, views),
             new RunningRoutes(network, gateways, running, admission.clients(), views),
             new ChangeStream(network, ledger),
+            new SourceRoutes(refresher, sources, network.self()),
             policies,
             readiness,
             probes,
@@ -288,6 +304,7 @@ public final class Gateway implements AutoCloseable {
       stopParts();
       throw cannotListen;
     }
+    refresher.start();
     chores.scheduleWithFixedDelay(news::ask, 0, AccessChangeFeed.ASK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         callers::keepSignOnKeysFresh, KEY_CHECK_SECONDS, KEY_CHECK_SECONDS, TimeUnit.SECONDS);
@@ -460,6 +477,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void stopParts() {
+    refresher.close();
     learner.close();
     writer.close();
     copies.close();

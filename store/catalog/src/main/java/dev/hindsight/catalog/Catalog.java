@@ -413,6 +413,12 @@ public final class Catalog {
 
   /** A standby that has lost a store no longer holds any version of its primary. */
   private Catalog after(LayoutChange change) {
+    if (change instanceof LayoutChange.DropStore(String name)
+        && settings.containsKey(FollowedStores.PREFIX + name)) {
+      // A later store of that name must not begin to follow its source.
+      return edited(draft -> draft.settings = settings.minus(FollowedStores.PREFIX + name))
+          .after(change);
+    }
     Standby standby = change instanceof LayoutChange.DropStore ? Standby.of(this) : null;
     return standby == null || !standby.following() || standby.isRetired()
         ? this

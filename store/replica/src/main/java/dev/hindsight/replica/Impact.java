@@ -6,6 +6,7 @@ import dev.hindsight.storage.FrozenSegments;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.Write;
+import dev.hindsight.writer.protocol.BulkMark;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.Path;
@@ -72,10 +73,16 @@ enum Impact {
    * with that count. It blocks.
    */
   static String measure(
-      Shard shard, ShardChange change, ShardView before, ShardView after, BooleanSupplier stopped)
+      Shard shard,
+      ShardChange change,
+      BulkMark mark,
+      ShardView before,
+      ShardView after,
+      BooleanSupplier stopped)
       throws IOException {
     // A replacement is a bulk write, however little it changes.
-    int enough = change.clearedGraphs().isEmpty() ? Write.LEAST_BULK_QUADS : 1;
+    int enough =
+        change.clearedGraphs().isEmpty() && mark.replaced() == null ? Write.LEAST_BULK_QUADS : 1;
     Difference difference = new Difference(before, after, enough, stopped);
     difference.compare(change);
     if (stopped.getAsBoolean()) {

@@ -67,14 +67,14 @@ final class RetainedHistory {
     }
     changes.add(commit, change, store);
     if (large) {
-      applyAndMeasure(version, change, store);
+      applyAndMeasure(version, change, mark, store);
     } else {
       store.apply(version, change);
     }
   }
 
   /** If the measurement fails, the state stays {@link Impact#UNSURE}. */
-  private void applyAndMeasure(long version, ShardChange change, ShardStore store) {
+  private void applyAndMeasure(long version, ShardChange change, BulkMark mark, ShardStore store) {
     ShardView before = store.view(store.appliedVersion());
     try {
       store.apply(version, change);
@@ -83,7 +83,7 @@ final class RetainedHistory {
               threads,
               () ->
                   kept.measured(
-                      version, Impact.measure(shard, change, before, after, () -> stopped)))
+                      version, Impact.measure(shard, change, mark, before, after, () -> stopped)))
           .whenComplete((_, _) -> List.of(before, after).forEach(ShardView::close));
     } catch (RuntimeException failure) {
       before.close();

@@ -129,8 +129,8 @@ final class RollbackCheckpoints {
 
   /** Whether a store's next change, which clears these graphs, is part of a bulk write. */
   static boolean isDue(ShardStore store, List<Term> cleared, BulkMark mark) {
-    if (mark.equals(BulkMark.ALWAYS) || mark.equals(BulkMark.NEVER)) {
-      return mark.equals(BulkMark.ALWAYS);
+    if (mark.leastCleared() == 0 || mark.equals(BulkMark.NEVER)) {
+      return mark.leastCleared() == 0;
     }
     int least = Math.toIntExact(mark.leastCleared());
     try (ShardView view = store.view(store.appliedVersion())) {

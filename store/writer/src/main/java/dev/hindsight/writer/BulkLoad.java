@@ -50,6 +50,7 @@ public final class BulkLoad {
       new CopyOnWriteArrayList<>();
   private final AtomicBoolean ending = new AtomicBoolean();
   private volatile boolean over;
+  private volatile Consumer<SplitWrite> marking = _ -> {};
   private volatile @Nullable Consumer<SplitWrite> finished;
 
   BulkLoad(
@@ -207,7 +208,17 @@ public final class BulkLoad {
       segments.homeless().forEach(split::requireHomeless);
       split.unplaced.addAll(segments.unplaced.build());
       split.loaded(quads);
+      marking.accept(split);
     };
+  }
+
+  /**
+   * Says that it is the difference to a replacement, which makes it a bulk write. From level 3.
+   *
+   * @param graph the one that is replaced, or {@code ShardChange.EVERY_GRAPH}
+   */
+  public void replaces(int store, Term graph) {
+    marking = split -> split.replaces(store, graph);
   }
 
   /** Adds to the record of each try to commit, or fails the load by throwing. */

@@ -331,6 +331,11 @@ final class SplitWrite {
     markLargeChanges(quads);
   }
 
+  /** Marks it, once its quads are added, as the difference to a replacement. */
+  void replaces(int store, Term graph) {
+    layout.shardsOf(store).forEach(shard -> draft(shard).bulk = new BulkMark(0, graph));
+  }
+
   /** Lets a load add to the record. */
   void describe(BiConsumer<Catalog, CommitRecordBuilder> contents) {
     contents.accept(catalog, record);

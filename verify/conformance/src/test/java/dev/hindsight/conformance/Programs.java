@@ -29,6 +29,13 @@ public final class Programs {
     return folder;
   }
 
+  /** A file that was downloaded into {@code .tools}. */
+  public static File requireTool(String path) {
+    File file = new File("../../.tools", path).getAbsoluteFile();
+    need(file.exists(), path);
+    return file;
+  }
+
   private static void need(boolean installed, String name) {
     Tier.assumeFull();
     assumeTrue(installed || System.getenv("CI") != null, name + " is not installed");

@@ -6,6 +6,7 @@ import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.ChangeReplay;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Feature;
+import dev.hindsight.faults.history.Following;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Route;
 import dev.hindsight.faults.history.RunClock;
@@ -17,8 +18,11 @@ import dev.hindsight.faults.load.ChangesClient;
 import dev.hindsight.faults.load.Client;
 import dev.hindsight.faults.load.Gateways;
 import dev.hindsight.faults.load.Rehearsal;
+import dev.hindsight.faults.load.SourceClient;
+import dev.hindsight.faults.load.SourceServer;
 import dev.hindsight.faults.load.Standby;
 import dev.hindsight.faults.load.Workload;
+import dev.hindsight.faults.model.Editions;
 import dev.hindsight.faults.model.Stock;
 import dev.hindsight.faults.report.RunFiles;
 import dev.hindsight.faults.report.Summary;
@@ -58,7 +62,7 @@ public final class FaultsCommand implements Callable<Integer> {
       EnumSet.range(Feature.STREAMS, Feature.UPGRADE);
 
   private static final Set<Feature> NOT_IN_ALL =
-      Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED);
+      Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED, Feature.SOURCES);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
@@ -106,7 +110,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables and named.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named and sources.")
   private @Nullable List<String> features;
 
   @Option(
@@ -194,6 +198,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private @Nullable Path authority;
 
   private final RunClock clock = new RunClock();
+  private Following following = Following.NONE;
 
   @Override
   public Integer call() throws IOException, InterruptedException, GeneralSecurityException {
@@ -207,7 +212,10 @@ public final class FaultsCommand implements Callable<Integer> {
     require(oldRelease == null || Files.isExecutable(oldRelease), "no such program: " + oldRelease);
     require(
         urls == null || Collections.disjoint(features(), NEED_OWN_CLUSTER),
-        "with --url, there can be no streams, rollbacks, standby, splits or upgrade");
+        "with --url, there can be no streams, rollbacks, standby, sources, splits or upgrade");
+    require(
+        oldRelease == null || !features().contains(Feature.SOURCES),
+        "an earlier release has no sources");
     require(stores.size() > 1 || !features().contains(Feature.STREAMS), "streams needs two stores");
     require(
         urls != null || shards > 1 || !features().contains(Feature.TABLES),
@@ -219,8 +227,8 @@ public final class FaultsCommand implements Callable<Integer> {
     System.out.println("Seed " + seed + "; results go to " + folder);
     Rehearsal.hold();
     Cluster cluster = new Cluster(folder.resolve("cluster"), faketime, oldRelease);
-    History history = urls == null ? runLocal(cluster, kinds) : run(urls, null, kinds);
-    Verdict verdict = Verdict.of(history);
+    History history = urls == null ? runLocal(cluster, kinds) : run(urls, null, null, kinds);
+    Verdict verdict = Verdict.of(history, following);
     String summary = Summary.of(history, verdict);
     RunFiles.write(folder, history, verdict, summary);
     System.out.print("\n" + summary);
@@ -299,7 +307,8 @@ public final class FaultsCommand implements Callable<Integer> {
             List.of(
                 "--stores="
                     + String.join(",", stores)
-                    + (features().contains(Feature.ROLLBACKS) ? "," + Stock.STORE : ""),
+                    + (features().contains(Feature.ROLLBACKS) ? "," + Stock.STORE : "")
+                    + (features().contains(Feature.SOURCES) ? "," + Editions.STORE : ""),
                 "--shards=" + shards,
                 "--replicas=" + replicas,
                 "--gateways=" + gatewayCount,
@@ -332,20 +341,28 @@ public final class FaultsCommand implements Callable<Integer> {
                     System.err.println("hindsight: " + failure.getMessage());
                   }
                 }));
-    try (cluster) {
+    try (cluster;
+        SourceServer source = features().contains(Feature.SOURCES) ? new SourceServer() : null) {
+      if (source != null) {
+        options.add("--allow-address=" + source.address());
+      }
       System.out.println("Faults: " + kinds.stream().map(Fault::label).toList());
-      return run(cluster.create(options, loopDisks).gateways(), cluster, kinds);
+      return run(cluster.create(options, loopDisks).gateways(), cluster, source, kinds);
     }
   }
 
-  private History run(List<URI> addresses, @Nullable Cluster cluster, List<Fault> kinds)
+  private History run(
+      List<URI> addresses,
+      @Nullable Cluster cluster,
+      @Nullable SourceServer source,
+      List<Fault> kinds)
       throws IOException, InterruptedException, GeneralSecurityException {
     String token =
         tokenFile == null ? null : Files.readString(tokenFile).replace("\uFEFF", "").strip();
     try (Gateways gateways = new Gateways(addresses, token, authority, clock);
         Workload workload = new Workload(gateways, setting(), clock, seed)) {
       if (cluster != null) {
-        return underFaults(workload, cluster, kinds);
+        return underFaults(workload, cluster, source, kinds);
       }
       start(workload);
       Thread.sleep(duration);
@@ -358,7 +375,8 @@ public final class FaultsCommand implements Callable<Integer> {
     System.out.println("The load has begun.");
   }
 
-  private History underFaults(Workload workload, Cluster cluster, List<Fault> kinds)
+  private History underFaults(
+      Workload workload, Cluster cluster, @Nullable SourceServer source, List<Fault> kinds)
       throws IOException, InterruptedException, GeneralSecurityException {
     Path saved = cluster.folder().resolve("saved");
     try (ChangesClient stream = new ChangesClient(workload.gateways(), clock, null);
@@ -374,6 +392,7 @@ public final class FaultsCommand implements Callable<Integer> {
         standby.start();
       }
       start(workload);
+      SourceClient follower = source == null ? null : workload.follow(source);
       if (features().contains(Feature.SPLITS)) {
         cluster.command("auto-shard", "on", "--bound=1m");
       }
@@ -394,6 +413,7 @@ public final class FaultsCommand implements Callable<Integer> {
         Thread.sleep(settle);
       }
       History history = workload.finish(true, episodes);
+      following = follower == null ? Following.NONE : follower.finish();
       List<ChangeReplay> replays = new ArrayList<>();
       for (ChangesClient each : streams) {
         replays.addAll(each.finish());

@@ -241,7 +241,9 @@ final class RemoteService {
   private long ask(String query, Deadline deadline, Predicate<List<Map<String, Term>>> reader) {
     long rows = 0;
     try (Endpoints.Solutions answer =
-        run.federation().endpoints().select(address, prologue + query, deadline, run.account())) {
+        run.federation()
+            .endpoints()
+            .select(address, prologue + query, run.query().stores(), deadline, run.account())) {
       for (var page = next(answer); !page.isEmpty(); page = next(answer)) {
         deadline.check();
         rows += page.size();

@@ -138,7 +138,7 @@ class EvaluatedOnceTest {
   void solutionsOutlastTheTermsOfALongScan(@TempDir Path folder) {
     AtomicInteger calls = new AtomicInteger();
     Endpoints endpoint =
-        (_, _, _, _) -> answer(Map.of("call", Term.integer(calls.incrementAndGet())));
+        (_, _, _, _, _) -> answer(Map.of("call", Term.integer(calls.incrementAndGet())));
     try (TestFederation large = new TestFederation(folder, 1)) {
       large.insert(0, numbers(2000));
       QueryEngine forgetful =
@@ -167,7 +167,7 @@ class EvaluatedOnceTest {
   void anEndpointsBlankNodeStaysOneWhenARunForgetsItsTerms(@TempDir Path folder) {
     AtomicInteger calls = new AtomicInteger();
     Endpoints endpoint =
-        (_, _, _, _) -> answer(Map.of("b", Term.blank("b" + calls.incrementAndGet())));
+        (_, _, _, _, _) -> answer(Map.of("b", Term.blank("b" + calls.incrementAndGet())));
     try (TestFederation large = new TestFederation(folder, 1)) {
       large.insert(0, numbers(2000));
       var limits = new QueryEngine.Limits(64, 64, 1L << 30, 1L << 31, Long.MAX_VALUE, 0);
@@ -194,7 +194,7 @@ class EvaluatedOnceTest {
         "?t :kind ?e { BIND(?e AS ?f) FILTER EXISTS { SERVICE ?e { :x :y ?w } } SERVICE ?e { :x :y ?v } }"
       })
   void aServiceWaitsForItsEndpoint(String pattern) {
-    Endpoints echo = (address, _, _, _) -> answer(Map.of("v", Term.iri(address)));
+    Endpoints echo = (address, _, _, _, _) -> answer(Map.of("v", Term.iri(address)));
     Query query =
         stores.query(Queries.parse(PREFIX + "SELECT DISTINCT ?t ?e ?v { " + pattern + " }", null));
     for (int seed = 0; seed < PLANS; seed++) {

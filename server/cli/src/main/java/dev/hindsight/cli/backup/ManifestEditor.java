@@ -92,6 +92,7 @@ final class ManifestEditor {
           UNDELETED,
           CLEARED,
           EMPTIED,
+          REPLACED,
           UNRECORDED,
           BEGIN,
           DELETE -> {}

@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * @param gateways those of all its cluster's gateways, where it looks next. None below level 3
  * @param graphBases those under which that cluster has named the graphs of paths
  * @param noCopy the stores whose data must stay on their own nodes
+ * @param sources those that its stores follow
  */
 record Origin(
     String url,
     List<String> gateways,
     List<String> graphBases,
     List<String> noCopy,
-    SavedQueries queries) {
+    SavedQueries queries,
+    SavedSources sources) {
   private static final SealedFile FILE = new SealedFile("backup origin", 1);
   private static final String NAME = "origin";
 
@@ -57,7 +59,8 @@ record Origin(
             : List.of(),
         Backup.texts(listing.path("graphBases")),
         List.copyOf(stores.keySet()),
-        queries);
+        queries,
+        SavedSources.of(client, listing.path("level").asInt()));
   }
 
   /** Null for a backup of release 0.4.0 or before. */
@@ -76,7 +79,8 @@ record Origin(
           gateways,
           graphBases,
           noCopy,
-          in.hasMore() ? SavedQueries.decode(in) : SavedQueries.NONE);
+          in.hasMore() ? SavedQueries.decode(in) : SavedQueries.NONE,
+          in.hasMore() ? SavedSources.decode(in) : SavedSources.NONE);
     } catch (IOException failure) {
       throw new Damaged(
           Usage.describe(failure)
@@ -91,8 +95,11 @@ record Origin(
         out -> {
           out.string(url).list(graphBases, Encoder::string).list(noCopy, Encoder::string);
           // They come last, where release 0.5.0 does not look.
-          if (!gateways.isEmpty() || !queries.all().isEmpty()) {
+          if (!gateways.isEmpty()
+              || !queries.all().isEmpty()
+              || !sources.equals(SavedSources.NONE)) {
             queries.encode(out.list(gateways, Encoder::string));
+            sources.encode(out);
           }
         });
   }
@@ -124,8 +131,8 @@ record Origin(
   }
 
   /**
-   * Gives a standby both, and the named queries. It fails until the standby has each {@code
-   * --no-copy} store.
+   * Gives a standby both, the named queries and the sources. It fails until the standby has each
+   * {@code --no-copy} store.
    *
    * @param earlier what it was last given, if that is known
    */
@@ -133,6 +140,7 @@ record Origin(
     giveNoCopy(client, noCopy);
     giveGraphBases(client);
     queries.follow(client, earlier == null ? SavedQueries.NONE : earlier.queries);
+    sources.mirror(client, of(client).sources);
   }
 
   private static void give(

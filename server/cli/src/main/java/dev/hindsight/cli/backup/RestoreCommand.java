@@ -13,6 +13,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -73,11 +74,29 @@ public final class RestoreCommand implements Callable<Integer> {
           long shared = saved.lastVersionSharedWith(Backup.eras(listing));
           Restore restore =
               new Restore(rewinding(client, shared), store, progress, !listing.has("graphBases"));
-          restore(restore, saved, restore.toGive(folder.origin(), shared > 0));
+          Origin origin = restore.toGive(folder.origin(), shared > 0);
+          restore(restore, saved, origin);
+          if (origin != null) {
+            giveSources(client, origin.sources(), saved.manifest());
+          }
         }
       }
     }
     return 0;
+  }
+
+  /** A refresh would at once undo the restore of one store, or of an earlier version. */
+  private void giveSources(GatewayClient client, SavedSources all, Backup backup)
+      throws IOException {
+    SavedSources sources = all.within(store == null ? backup.graphs().keySet() : Set.of(store));
+    if (store == null && to == null) {
+      sources.give(client, SavedSources.NONE);
+    } else {
+      sources
+          .orders()
+          .keySet()
+          .forEach(each -> sources.tellLeftOut(each, "a refresh would replace what was restored"));
+    }
   }
 
   private SavedVersion chosen(BackupFolder folder) throws IOException {

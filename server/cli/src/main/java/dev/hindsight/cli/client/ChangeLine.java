@@ -42,6 +42,7 @@ public record ChangeLine(Kind kind, String text) {
     ADAPTED("H adapted "),
     CLEARED("H cleared "),
     EMPTIED("H emptied "),
+    REPLACED("H replaced "),
     UNRECORDED("H unrecorded "),
     /** One that is cut short, or of a later release. */
     UNKNOWN("");

@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What the headers of the writes after a version tell: their stores, clears and repairs. */
 final class LaterWrites {
@@ -42,7 +43,7 @@ final class LaterWrites {
         store = line.value();
         stores.add(store);
       }
-      case CLEARED, EMPTIED -> clears.add(new Clear(version, line));
+      case CLEARED, EMPTIED, REPLACED -> clears.add(new Clear(version, line));
       case REVERTED, REPLAYED, AMENDED, UNDELETED, ADAPTED -> repaired.add(store);
       default -> {}
     }
@@ -56,6 +57,22 @@ final class LaterWrites {
         .filter(clear -> VersionSpan.anyHas(writes, clear.version))
         .map(clear -> clear.header.value())
         .collect(Collectors.toSet());
+  }
+
+  /** A write that holds only the difference to a store, or to one graph if that is not null. */
+  record Replacement(long version, String store, @Nullable String graph) {}
+
+  /** Those among some writes, in order. */
+  List<Replacement> replacements(VersionSpan writes) {
+    return clears.stream()
+        .filter(
+            clear -> clear.header.kind() == ChangeLine.Kind.REPLACED && writes.has(clear.version))
+        .map(
+            clear -> {
+              String[] names = clear.header.value().split(" ", 2);
+              return new Replacement(clear.version, names[0], names.length > 1 ? names[1] : null);
+            })
+        .toList();
   }
 
   /** The stores that each of some writes has emptied, by version. */

@@ -233,6 +233,50 @@ final class RepairPatch {
       Consumer<ChangeLine> lines)
       throws IOException {
     long reached = writes.after();
+    for (LaterWrites.Replacement replacement : later.replacements(writes)) {
+      if ((from == null || from.equals(replacement.store()))
+          && standing.stands(replacement.version())) {
+        copyAsWritten(
+            from, new VersionSpan(reached, replacement.version()), later, standing, lines);
+        reached = replacement.version();
+        complete(replacement, later.all.after(), lines);
+      }
+    }
+    copyAsWritten(from, new VersionSpan(reached, writes.through()), later, standing, lines);
+  }
+
+  /**
+   * A replacement holds only its difference to what the store then had, with the effects of undone
+   * writes. So each quad that any write since has named is given the state that it then had.
+   */
+  private void complete(
+      LaterWrites.Replacement replacement, long undone, Consumer<ChangeLine> lines)
+      throws IOException {
+    try (NetRows rows = new NetRows()) {
+      past.read(
+          replacement.store(),
+          new VersionSpan(undone - 1, replacement.version()),
+          List.of(),
+          (line, _) -> {
+            if (line.isQuad()
+                && (replacement.graph() == null || replacement.graph().equals(line.graph()))) {
+              rows.add(line);
+            }
+          });
+      lines.accept(ChangeLine.BEGIN);
+      rows.drain(lines);
+      lines.accept(ChangeLine.COMMIT);
+    }
+  }
+
+  private void copyAsWritten(
+      @Nullable String from,
+      VersionSpan writes,
+      LaterWrites later,
+      StandingWrites standing,
+      Consumer<ChangeLine> lines)
+      throws IOException {
+    long reached = writes.after();
     for (var emptying : later.emptyings(List.of(writes)).entrySet()) {
       readStanding(from, new VersionSpan(reached, emptying.getKey() - 1), standing, lines);
       reached = emptying.getKey();

@@ -174,6 +174,10 @@ final class StandingWrites {
         .toList();
   }
 
+  boolean stands(long version) {
+    return VersionSpan.anyHas(spans, version);
+  }
+
   /** Whether a line of a write counts. */
   boolean keeps(long version, ChangeLine line) {
     return switch (line.kind()) {

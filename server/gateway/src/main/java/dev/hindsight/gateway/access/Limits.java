@@ -33,10 +33,15 @@ public record Limits(@Nullable Long timeoutMillis, @Nullable Double cores) {
 
   /** Reads a span such as {@code 30s}. With no unit it is in seconds. */
   public static long millisOf(String span) {
+    return millisOf("the longest timeout", span);
+  }
+
+  /** Reads a span, and says what it is of if it is none. */
+  public static long millisOf(String what, String span) {
     Matcher parts = SPAN.matcher(span);
     if (!parts.matches()) {
       throw new HindsightException(
-          ErrorCode.BAD_REQUEST, "the longest timeout must be like 500ms, 30s, 5m, 12h or 7d");
+          ErrorCode.BAD_REQUEST, what + " must be like 500ms, 30s, 5m, 12h or 7d");
     }
     long unit =
         switch (parts.group(2)) {

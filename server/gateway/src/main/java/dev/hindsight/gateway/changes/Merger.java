@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.changes;
 
+import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.results.PatchAnswer;
@@ -79,7 +80,19 @@ final class Merger {
     Set<Store> stores = new HashSet<>();
     for (ShardCursor part : parts) {
       Store store = range.catalog().layout().store(part.shard().store());
-      for (Term graph : stores.add(store) ? part.head().clearedGraphs() : List.<Term>of()) {
+      if (!stores.add(store)) {
+        continue;
+      }
+      Term replaced = part.head().replaced();
+      if (replaced != null) {
+        answer.header(
+            "replaced",
+            Term.string(
+                replaced.equals(ShardChange.EVERY_GRAPH)
+                    ? store.name()
+                    : store.name() + " " + new GraphPrefix(replaced)));
+      }
+      for (Term graph : part.head().clearedGraphs()) {
         if (graph.equals(ShardChange.EVERY_GRAPH)) {
           answer.header("emptied", Term.string(store.name()));
         } else {

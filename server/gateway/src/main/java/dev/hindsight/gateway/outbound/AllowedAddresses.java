@@ -67,11 +67,15 @@ public final class AllowedAddresses {
 
   private static boolean covers(URI prefix, URI address) {
     String folder = prefix.getRawPath().replaceFirst("/?$", "/");
-    return prefix.getScheme().equalsIgnoreCase(address.getScheme())
-        && prefix.getHost().equalsIgnoreCase(address.getHost())
-        && port(prefix) == port(address)
+    return isSameServer(prefix, address)
         && (address.getRawPath() + "/").startsWith(folder)
         && (prefix.getRawQuery() == null || prefix.getRawQuery().equals(address.getRawQuery()));
+  }
+
+  static boolean isSameServer(URI one, URI other) {
+    return one.getScheme().equalsIgnoreCase(other.getScheme())
+        && one.getHost().equalsIgnoreCase(other.getHost())
+        && port(one) == port(other);
   }
 
   private static int port(URI address) {

@@ -68,7 +68,8 @@ public final class Fetcher {
       return Delivery.of(framed, mediaType(), header("Content-Encoding"), null);
     }
 
-    private String header(String name) {
+    /** The empty string if it has none. */
+    public String header(String name) {
       return headers.firstValue(name).orElse("");
     }
   }
@@ -79,23 +80,45 @@ public final class Fetcher {
     this.allowed = allowed;
   }
 
+  /** Refuses an address that may not be opened. */
+  public void check(String address) {
+    allowed.check(address);
+  }
+
   /** Gets a whole document. */
   public Fetched<byte[]> fetch(String address, String accept, Deadline deadline) {
     try (ChargedBodies bodies = new ChargedBodies()) {
       return fetch(
-          address, accept, null, deadline, HttpResponse.BodyHandlers.limiting(bodies, MAX_BYTES));
+          address,
+          accept,
+          null,
+          null,
+          deadline,
+          HttpResponse.BodyHandlers.limiting(bodies, MAX_BYTES));
     }
   }
 
-  /** Posts a form, and returns once the answer begins. The caller closes its body. */
-  Fetched<InputStream> post(String address, String accept, String form, Deadline deadline) {
-    return fetch(address, accept, form, deadline, HttpResponse.BodyHandlers.ofInputStream());
+  /**
+   * Posts a form, or with none gets a document, and returns once the answer begins. The caller
+   * closes its body.
+   *
+   * @param credential is sent to the address's own server, and to none that it redirects to
+   */
+  Fetched<InputStream> open(
+      String address,
+      String accept,
+      @Nullable String form,
+      @Nullable Credential credential,
+      Deadline deadline) {
+    return fetch(
+        address, accept, form, credential, deadline, HttpResponse.BodyHandlers.ofInputStream());
   }
 
   private <T> Fetched<T> fetch(
       String address,
       String accept,
       @Nullable String form,
+      @Nullable Credential credential,
       Deadline deadline,
       HttpResponse.BodyHandler<T> reader) {
     String next = address;
@@ -110,8 +133,9 @@ public final class Fetcher {
             .POST(HttpRequest.BodyPublishers.ofString(body));
       }
       HttpResponse<T> response =
-          send(
-              request.build(),
+          sendAs(
+              AllowedAddresses.isSameServer(URI.create(address), target) ? credential : null,
+              request,
               deadline,
               head ->
                   head.statusCode() == 200 && !isPartial(head.headers())
@@ -135,6 +159,26 @@ public final class Fetcher {
       body = response.statusCode() == 303 ? null : body;
     }
     throw failed(address, "it redirects too often");
+  }
+
+  private static <T> HttpResponse<T> sendAs(
+      @Nullable Credential credential,
+      HttpRequest.Builder request,
+      Deadline deadline,
+      HttpResponse.BodyHandler<T> reader) {
+    if (credential == null) {
+      return send(request.build(), deadline, reader);
+    }
+    HttpRequest first = request.setHeader("Authorization", credential.header()).build();
+    HttpResponse<T> response = send(first, deadline, reader);
+    return response.statusCode() != 401
+        ? response
+        : credential
+            .answer(response.headers().allValues("WWW-Authenticate"), first.method(), first.uri())
+            .map(
+                answer ->
+                    send(request.setHeader("Authorization", answer).build(), deadline, reader))
+            .orElse(response);
   }
 
   private static boolean isPartial(HttpHeaders headers) {

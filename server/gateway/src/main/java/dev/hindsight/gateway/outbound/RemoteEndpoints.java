@@ -1,21 +1,14 @@
 package dev.hindsight.gateway.outbound;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Endpoints;
-import dev.hindsight.rdf.DeclaredCharset;
-import dev.hindsight.rdf.EncodedText;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.URLEncoder;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +20,15 @@ import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers SERVICE by asking other SPARQL endpoints. */
-public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endpoints {
-  private static final String ACCEPT =
-      "application/sparql-results+json, application/sparql-results+xml;q=0.9";
+public record RemoteEndpoints(Fetcher fetcher, Executor workers, Credentials credentials)
+    implements Endpoints {
+  /**
+   * Finds what may be sent to an endpoint for a caller who reads the stores in a mask. It blocks.
+   */
+  public interface Credentials {
+    @Nullable Credential find(String endpoint, long stores);
+  }
+
   private static final int PAGE_ROWS = 4096;
   private static final int PAGE_BYTES = 1 << 20;
 
@@ -37,26 +36,32 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
   private static final int COPIES_OF_PAGE = 6;
 
   @Override
-  public Solutions select(String endpoint, String query, Deadline deadline, MemoryAccount account) {
-    return new Answer(
-        endpoint, "query=" + URLEncoder.encode(query, UTF_8), deadline, account.open());
+  public Solutions select(
+      String endpoint, String query, long stores, Deadline deadline, MemoryAccount account) {
+    return new Answer(endpoint, OpenResults.formOf(query), stores, deadline, account.open());
   }
-
-  private record Opened(ResultReader rows, DeclaredCharset declared, Charset encoding) {}
 
   /** A worker reads each page when it is asked for, so no thread waits for a slow query. */
   private final class Answer implements Solutions {
     private final String endpoint;
     private final String form;
+    private final long stores;
     private final Deadline deadline;
     private final MemoryAccount.Holding memory;
     private volatile @Nullable InputStream body;
     private volatile boolean closed;
-    private @Nullable Opened opened;
+    private @Nullable OpenResults opened;
+    private @Nullable Credential credential;
     private boolean ended;
     private long pageBytes;
 
-    Answer(String endpoint, String form, Deadline deadline, MemoryAccount.Holding memory) {
+    Answer(
+        String endpoint,
+        String form,
+        long stores,
+        Deadline deadline,
+        MemoryAccount.Holding memory) {
+      this.stores = stores;
       this.memory = memory;
       this.endpoint = endpoint;
       this.form = form;
@@ -83,31 +88,24 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
           opened = open();
         }
         while (!ended && page.size() < PAGE_ROWS && (page.isEmpty() || pageBytes < PAGE_BYTES)) {
-          Map<String, Term> solution = opened.rows.next();
+          Map<String, Term> solution = opened.rows().next();
           ended = solution == null;
           if (solution != null) {
             page.add(solution);
           }
         }
-        String problem = opened.declared.problem(opened.encoding);
-        if (problem != null) {
-          throw Fetcher.failed(endpoint, problem);
-        }
+        opened.checkCharset(endpoint);
         return page;
-      } catch (HindsightException ours) {
-        throw ours;
-      } catch (CharacterCodingException _) {
-        throw Fetcher.failed(endpoint, "its answer is not UTF-8");
       } catch (IOException | RuntimeException unreadable) {
-        throw Fetcher.failed(
-            endpoint,
-            "its answer is cut short or is no SPARQL result: "
-                + String.valueOf(unreadable.getMessage()).lines().findFirst().orElse(""));
+        HindsightException failure = OpenResults.failure(endpoint, unreadable);
+        throw credential == null ? failure : credential.hiddenIn(failure);
       }
     }
 
-    private Opened open() throws IOException {
-      Fetcher.Fetched<InputStream> answer = fetcher.post(endpoint, ACCEPT, form, deadline);
+    private OpenResults open() throws IOException {
+      credential = credentials.find(endpoint, stores);
+      Fetcher.Fetched<InputStream> answer =
+          fetcher.open(endpoint, OpenResults.ACCEPT, form, credential, deadline);
       body = answer.body();
       if (closed) {
         close();
@@ -123,13 +121,7 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers) implements Endp
               charge();
             }
           };
-      DeclaredCharset declared = new DeclaredCharset(counted, answer.charset());
-      boolean xml = answer.mediaType().endsWith("xml");
-      EncodedText text = xml ? EncodedText.xml(declared) : EncodedText.utf8(declared);
-      return new Opened(
-          xml ? new XmlResultReader(text.reader()) : new JsonResultReader(text.reader()),
-          declared,
-          text.encoding());
+      return OpenResults.of(answer, counted);
     }
 
     /** The charge stays at that of the longest page, since parsers keep their buffers. */

@@ -4,6 +4,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.rdf.BlankLabels;
 import java.io.IOException;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class ResultReader {
   private final String blankPrefix = BlankLabels.freshPrefix();
+  private Function<String, Term> blanks = label -> BlankLabels.labelled(blankPrefix, label);
+
+  /** Has the blank nodes of later solutions made by a function of their labels. */
+  final void labelWith(Function<String, Term> given) {
+    blanks = given;
+  }
 
   /** Null at the end, once the rest of the input has been found in order. */
   abstract @Nullable Map<String, Term> next() throws IOException;
@@ -27,7 +34,7 @@ abstract class ResultReader {
     String text = whole(String.valueOf(value));
     return switch (String.valueOf(type)) {
       case "uri" -> Term.iri(text);
-      case "bnode" -> BlankLabels.labelled(blankPrefix, text);
+      case "bnode" -> blanks.apply(text);
       case "literal", "typed-literal" ->
           language != null && !language.isEmpty()
               ? Term.language(text, whole(language))

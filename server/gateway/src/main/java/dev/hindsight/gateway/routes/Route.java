@@ -23,6 +23,10 @@ enum Route {
   LOAD(needs(Right.WRITE, "POST")),
   ROLLBACK(needs(Right.WRITE, "POST")),
   CLAIM(needs(Right.ADMIN_ALL, "POST")),
+  SOURCES(
+      needs(Right.READ, "GET", "HEAD"),
+      needs(Right.WRITE, "POST"),
+      needs(Right.ADMIN, "PUT", "DELETE")),
   KEYS(needs(Right.READ, "GET"), needs(Right.ADMIN_ALL, "POST")),
   CHANGES(needs(Right.READ, "GET")),
   STANDBY(needs(Right.READ, "GET"), needs(Right.ADMIN_ALL, "POST")),
@@ -111,7 +115,7 @@ enum Route {
   boolean writes(Exchange exchange) {
     return !onlyReads(exchange)
         && switch (this) {
-          case UPDATE, DATA, LOAD, ROLLBACK, CLAIM, KEYS, STANDBY, TOKENS -> true;
+          case UPDATE, DATA, LOAD, ROLLBACK, CLAIM, SOURCES, KEYS, STANDBY, TOKENS -> true;
           case API -> !exchange.method().equals("POST");
           case SPARQL -> exchange.mediaType().equals(SparqlRoutes.UPDATE_TYPE);
           default -> false;
@@ -126,9 +130,10 @@ enum Route {
     };
   }
 
-  /** Whether the request changes tokens, plans or what is running. */
+  /** Whether the request changes sources, tokens, plans or what is running. */
   boolean administers(Exchange exchange) {
-    return (this == TOKENS || this == SHAPES || this == QUERIES) && !onlyReads(exchange);
+    return (this == SOURCES || this == TOKENS || this == SHAPES || this == QUERIES)
+        && !onlyReads(exchange);
   }
 
   private static boolean onlyReads(Exchange exchange) {

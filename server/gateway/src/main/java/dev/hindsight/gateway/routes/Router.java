@@ -42,6 +42,7 @@ public final class Router implements Consumer<Exchange> {
   private final GraphRoutes graphs;
   private final AdminRoutes admin;
   private final ChangeStream changes;
+  private final SourceRoutes sources;
   private final LongAdder dataRequests = new LongAdder();
 
   public Router(
@@ -52,6 +53,7 @@ public final class Router implements Consumer<Exchange> {
       CopyRoutes copies,
       RunningRoutes running,
       ChangeStream changes,
+      SourceRoutes sources,
       Policies policies,
       Readiness readiness,
       Probes probes,
@@ -77,6 +79,7 @@ public final class Router implements Consumer<Exchange> {
     api = new ApiRoutes(sparql);
     this.history = history;
     graphs = new GraphRoutes(graphBase, readiness, waits);
+    this.sources = sources;
     admin = new AdminRoutes(learner, shapes, news, ConcealedNames.ofPredicates());
   }
 
@@ -170,6 +173,7 @@ public final class Router implements Consumer<Exchange> {
       case LOAD -> graphs.load(call);
       case ROLLBACK -> graphs.rollback(call);
       case CLAIM -> graphs.claim(call);
+      case SOURCES -> sources.serve(call);
       case KEYS -> KeyRoutes.serve(call);
       case CHANGES -> {
         Route.segments(call.exchange(), 0);

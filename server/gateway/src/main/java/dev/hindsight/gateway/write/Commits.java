@@ -3,6 +3,7 @@ package dev.hindsight.gateway.write;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.FollowedStores;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.Layout;
@@ -39,6 +40,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -260,11 +262,7 @@ public final class Commits {
 
   /** Commits a load in place of all that the store holds. */
   long replaceStore(BulkLoad load, Map<Term, String> homes, Pending pending) {
-    if ((load.stores() & ~store.mask()) != 0) {
-      throw new HindsightException(
-          ErrorCode.CONFLICT,
-          "what replaces store %s has a graph that now lives in another".formatted(store.name()));
-    }
+    requireWithin(load, store);
     pending.unplaced().namedGraphs();
     pending.unplaced().graph(store.graph());
     // Nothing can be read of a fenced store. The ledger knows whether it is being salvaged.
@@ -275,6 +273,15 @@ public final class Commits {
             ? Write.EMPTY.emptying(store.mask())
             : Write.of(graphsOf(store, call.catalog()), List.of(), List.of());
     return commit(load, rest.withHomes(homes).bulkIn(store.mask()), pending);
+  }
+
+  private static void requireWithin(BulkLoad load, Store replaced) {
+    if ((load.stores() & ~replaced.mask()) != 0) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "what replaces store %s has a graph that now lives in another"
+              .formatted(replaced.name()));
+    }
   }
 
   /** The graphs of a store that the catalog lists. */
@@ -288,8 +295,19 @@ public final class Commits {
                 .toList());
   }
 
-  /** The same for a load whose inlets are closed, and what goes with it. */
+  /** Commits a load that holds a difference, unless what that was worked out from has changed. */
+  long commitDifference(BulkLoad load, Write rest, StoreDifference difference, Pending pending) {
+    requireWithin(load, difference.store());
+    List<ReadSet.Setting> grounds = readsOf(pending).settings();
+    return commit(load, rest, pending, whole -> whole.withReads(difference.basis(grounds)));
+  }
+
+  /** Checks and commits a load whose inlets are closed, and what goes with it. */
   long commit(BulkLoad load, Write rest, Pending pending) {
+    return commit(load, rest, pending, whole -> whole);
+  }
+
+  private long commit(BulkLoad load, Write rest, Pending pending, UnaryOperator<Write> last) {
     Write allowed =
         authorize(
             prepare(rest),
@@ -308,7 +326,7 @@ public final class Commits {
     note(allowed, load);
     intentLock.give(load.stores(), whole);
     try {
-      return decide(() -> load.commit(whole, call.deadline().remainingMillis()));
+      return decide(() -> load.commit(last.apply(whole), call.deadline().remainingMillis()));
     } finally {
       pending.endWork(); // Replicas prepare a load before its reads are checked.
     }
@@ -371,6 +389,10 @@ public final class Commits {
               .anyMatch(failure.getMessage()::contains)) {
         // The ledger knew it before this gateway.
         throw new HindsightException(ErrorCode.STANDBY, failure.getMessage(), failure);
+      }
+      if (failure.code() == ErrorCode.BAD_REQUEST
+          && failure.getMessage().contains(FollowedStores.REFUSAL)) {
+        throw new HindsightException(ErrorCode.CONFLICT, failure.getMessage(), failure);
       }
       if (failure.getMessage().contains(Outages.HOMES_UNKNOWN)) {
         // The ledger names no store, since it does not know who may hear of one.

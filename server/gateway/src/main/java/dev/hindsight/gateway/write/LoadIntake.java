@@ -25,6 +25,7 @@ import dev.hindsight.writer.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -57,6 +58,9 @@ final class LoadIntake {
   private final List<Sink> forParsers;
   private @Nullable BulkLoad bulk;
   private @Nullable Patch patch;
+
+  /** Takes all the statements, until it has committed or handed them to a bulk load. */
+  private @Nullable Replacement replacement;
 
   /** Null if the request names the graph of statements that have none. */
   private final @Nullable GraphlessDeletions graphless;
@@ -95,8 +99,12 @@ final class LoadIntake {
         && (mode != UploadedFiles.Mode.ADD || !usualGraph.equals(commits.store().graph()))) {
       refusal.passes(() -> checkGraph(usualGraph));
     }
+    replacement = Replacement.of(call, commits, mode, usualGraph, threads);
     for (int i = 0; i < threads; i++) {
       sinks.add(new Sink(deleting));
+      if (replacement != null) {
+        sinks.getLast().compared = replacement.difference().quads().wanted().get(i);
+      }
     }
     forParsers = List.copyOf(sinks);
     found = new Sink(true);
@@ -118,6 +126,13 @@ final class LoadIntake {
 
   List<? extends QuadSink> sinks() {
     return forParsers;
+  }
+
+  /** Does what can be done while the files come. It returns when that is done, and never fails. */
+  void prepare(CompletableFuture<?> files) {
+    if (replacement != null) {
+      replacement.readStored(files);
+    }
   }
 
   /** What takes the rows of all the request's patches, in order. */
@@ -199,6 +214,9 @@ final class LoadIntake {
       patch.drainTo(deletions, sinks.getFirst());
     }
 
+    if (replacement != null) {
+      return;
+    }
     // However small, a replacement or a restore is a bulk write, so that it can be rolled back.
     if (bulk != null
         || repair.isPresent()
@@ -216,11 +234,18 @@ final class LoadIntake {
 
   /** Whether its statements travel as segments. */
   boolean isBulk() {
-    return bulk != null;
+    return bulk != null || replacement != null;
   }
 
   /** Commits as one of the request's {@link ConflictRetry}, and returns the version. */
   long commit(Pending pending) {
+    if (replacement != null) {
+      OptionalLong version = replacement.commit(Write.EMPTY.withHomes(rest.homes()), pending);
+      if (version.isPresent()) {
+        return version.getAsLong();
+      }
+      replaceAll(replacement);
+    }
     pseudoGraphs.forEach(new PseudoGraphs(new Reads(call, pending)::holdsTriples)::check);
     if (graphless != null && graphless.count() > 0) {
       graphless.search(pending, found);
@@ -247,6 +272,19 @@ final class LoadIntake {
         pending);
   }
 
+  /** Moves the statements to a bulk load. After a failure it can begin again. */
+  private void replaceAll(Replacement given) {
+    if (bulk != null) {
+      bulk.abort();
+    }
+    bulk = commits.beginLoad(rest);
+    given.difference().fillWhole(bulk, call.deadline()::check);
+    sealed = true;
+    replacement = null;
+    given.close();
+    call.renewCatalog();
+  }
+
   /** A restore may take hours, in which another or a client may have written. */
   private void requireEmptyCluster(Pending pending) {
     List<Boolean> any = new ArrayList<>();
@@ -267,6 +305,9 @@ final class LoadIntake {
   void abort() {
     patchHomes.close();
     repair.close();
+    if (replacement != null) {
+      replacement.close();
+    }
     if (patch != null) {
       patch.close();
     }
@@ -286,6 +327,9 @@ final class LoadIntake {
     private long bytes;
     private long count;
     private @Nullable LoadInput loadInput;
+
+    /** Takes the statements of a replacement. */
+    private @Nullable QuadSink compared;
 
     Sink(boolean deletes) {
       this.deletes = deletes;
@@ -326,10 +370,17 @@ final class LoadIntake {
         Term name = graph.toTerm();
         checkGraph(name);
         checked = name.bytes();
+        if (replacement != null) {
+          replacement.difference().noteGraph(catalog, name);
+        }
         // A restore repeats what a cluster did, where such a graph was an ordinary one.
         if (deletes && PseudoGraphs.include(name) && !call.parameters().flag("keep-labels")) {
           pseudoGraphs.add(name);
         }
+      }
+      if (compared != null) {
+        compared.accept(subject, predicate, object, graph);
+        return;
       }
       // What is held is charged to no account, so a long statement counts before it is held.
       bytes += subject.length() + predicate.length() + object.length() + graph.length();

@@ -8,7 +8,7 @@ import java.util.Set;
 import org.apache.commons.lang3.StringUtils;
 
 /** What a write's files held and it did not load, for its answer. Any thread may add to it. */
-final class Omissions implements OmissionSink {
+public final class Omissions implements OmissionSink {
   private static final int MOST_LISTED = 1000;
   private static final int LONGEST_NAME = 1000;
 

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 public final class UploadedFiles {
   public static final long USUAL_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(7);
 
-  private static final int THREADS =
+  public static final int THREADS =
       Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
   private static final int MAX_REJECTS = 100_000;
 
@@ -178,7 +178,7 @@ public final class UploadedFiles {
             true, type, exchange.headerList(HttpHeaderNames.CONTENT_ENCODING), exchange.charset());
     InputStream body = exchange.stream();
     try {
-      Fiber.await(
+      CompletableFuture<Void> files =
           CompletableFuture.runAsync(
               () -> {
                 if (syntax == null) {
@@ -188,7 +188,9 @@ public final class UploadedFiles {
                 }
                 upload.unlessFailed(intake::close);
               },
-              call.backend().workers()));
+              call.backend().workers());
+      intake.prepare(files);
+      Fiber.await(files);
       if (upload.content != null) {
         commits.key().fingerprint(upload.content.digest());
       }
@@ -285,7 +287,7 @@ public final class UploadedFiles {
     return format != null ? Syntax.named(format) : particular || byName == null ? byType : byName;
   }
 
-  static Syntax syntaxOf(@Nullable String format, String mediaType, String name) {
+  public static Syntax syntaxOf(@Nullable String format, String mediaType, String name) {
     Syntax syntax = stated(format, mediaType, name);
     if (syntax == null
         && format == null

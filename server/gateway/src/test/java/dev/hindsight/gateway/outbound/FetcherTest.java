@@ -103,7 +103,7 @@ class FetcherTest {
       Fetcher fetcher = new Fetcher(new AllowedAddresses(List.of(url)));
       for (int i = 0; i < 10; i++) {
         try (InputStream body =
-            fetcher.post(url, "*/*", "~", Deadline.afterMillis(60_000)).body()) {
+            fetcher.open(url, "*/*", "~", null, Deadline.afterMillis(60_000)).body()) {
           assertEquals("ok", new String(body.readAllBytes(), UTF_8));
         }
       }

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Digests;
+import dev.hindsight.catalog.FollowedStores;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
@@ -104,6 +105,10 @@ final class WriteRules {
         || commit.epoch() > tables.catalog.layout().epoch()) {
       return Refused.invalid("the commit names a shard, store or epoch that does not exist");
     }
+    String followed = step == null ? objectionOfSources(commit) : null;
+    if (followed != null) {
+      return Refused.invalid(followed);
+    }
     List<List<Long>> holders = new ArrayList<>();
     for (int id : record.shards()) {
       Shard shard = tables.catalog.layout().shard(id);
@@ -189,6 +194,16 @@ final class WriteRules {
       tables.keep(draft -> Store.idsIn(written).forEach(draft.fenced::remove));
     }
     return new Outcome.Committed(version, previous);
+  }
+
+  /** A salvage must be able to replace any store. */
+  private @Nullable String objectionOfSources(Command.Commit commit) {
+    if (!FollowedStores.hasAny(tables.catalog)) {
+      return null;
+    }
+    long stores = tables.catalog.layout().storesOf(commit.record().shards());
+    return FollowedStores.objection(
+        tables.catalog, stores & ~tables.catalog.outages().stores(), commit.reads());
   }
 
   /** Those that a load makes along with graphs that it does not list. */

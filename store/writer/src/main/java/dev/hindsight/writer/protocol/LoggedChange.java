@@ -6,6 +6,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardChange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One commit of one shard, as the change stream needs it.
@@ -91,6 +92,13 @@ public record LoggedChange(long version, long previous, byte[] change, int subtr
     List<Term> named = ShardChange.decode(in).clearedGraphs();
     BulkMark.decode(in);
     return in.hasMore() ? in.list(Decoder::term) : named;
+  }
+
+  /** See {@link BulkMark#replaced}. */
+  public @Nullable Term replaced() {
+    Decoder in = new Decoder(change);
+    ShardChange.decode(in);
+    return BulkMark.decode(in).replaced();
   }
 
   /** Whether it has quads that are not in {@code change}. */

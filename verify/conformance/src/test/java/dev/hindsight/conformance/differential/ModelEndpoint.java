@@ -47,7 +47,8 @@ final class ModelEndpoint implements Endpoints {
   }
 
   @Override
-  public Solutions select(String endpoint, String query, Deadline deadline, MemoryAccount account) {
+  public Solutions select(
+      String endpoint, String query, long stores, Deadline deadline, MemoryAccount account) {
     if (!endpoint.equals(ADDRESS.text())) {
       throw new HindsightException(ErrorCode.SERVICE_FAILED, endpoint + " is down");
     }

@@ -35,6 +35,19 @@ class OperationsTest extends OnSmallCluster {
     client.query("not a query");
     SmallCluster.await(() -> client.get("/metrics").body().contains("hindsight_shapes"));
     Set<String> served = metricsIn(client.get("/metrics").ok().body());
+    try (MockSource source = new MockSource()) {
+      Client allowing = cluster.gateway(null, List.of(), List.of(source.address()));
+      allowing
+          .send(
+              "PUT",
+              "/sources/b",
+              "application/json",
+              "{\"dump\": \"%s\", \"maxAge\": \"1d\"}".formatted(source.address()))
+          .ok();
+      allowing.get("/sources/b").ok();
+      served.addAll(metricsIn(allowing.get("/metrics").ok().body()));
+      allowing.send("DELETE", "/sources/b").ok();
+    }
 
     for (String file :
         List.of(

@@ -33,6 +33,7 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -65,6 +66,7 @@ final class SmallCluster implements AutoCloseable {
 
   private final LeakCheck leaks = new LeakCheck();
   private final List<Gateway> everStarted = new CopyOnWriteArrayList<>();
+  private final Map<String, Started> byName = new HashMap<>();
   final LocalNetworks networks = new LocalNetworks();
 
   /** What gateways are told of the one node. */
@@ -237,8 +239,21 @@ final class SmallCluster implements AutoCloseable {
     return gateways(names, rootToken, new CopySettings(copyBytes, Set.of()));
   }
 
+  /**
+   * Starts gateways that know of each other and may open some addresses, and returns once they are
+   * ready.
+   */
+  List<Client> gateways(List<String> names, String rootToken, List<String> addresses) {
+    return gateways(names, rootToken, new CopySettings(COPY_BYTES, Set.of()), addresses);
+  }
+
   private List<Client> gateways(List<String> names, String rootToken, CopySettings copies) {
-    Policy policy = new Policy(List.of(), List.of(), List.of(), null);
+    return gateways(names, rootToken, copies, List.of());
+  }
+
+  private List<Client> gateways(
+      List<String> names, String rootToken, CopySettings copies, List<String> addresses) {
+    Policy policy = new Policy(List.of(), addresses, List.of(), null);
     List<Client> clients =
         names.stream().map(name -> start(name, names, rootToken, policy, copies)).toList();
     clients.forEach(client -> await(() -> client.get("/ready").status() == 200));
@@ -284,6 +299,7 @@ final class SmallCluster implements AutoCloseable {
                 new OnlyHub()));
 
     everStarted.add(gateway);
+    byName.put(name, new Started(gateway, network));
     return new Client("http://127.0.0.1:" + gateway.port(), List.of());
   }
 
@@ -312,6 +328,20 @@ final class SmallCluster implements AutoCloseable {
       }
     }
   }
+
+  void stopGateway(String name) {
+    Gateway gateway = byName.remove(name).gateway;
+    parts.remove(gateway);
+    gateway.close();
+    networks.stop(name);
+  }
+
+  /** Has a gateway leave all requests to one of its services unanswered. */
+  void silence(String name, Service service) {
+    byName.get(name).network.serve(service, _ -> new CompletableFuture<>());
+  }
+
+  private record Started(Gateway gateway, Network network) {}
 
   void stopLedger() {
     parts.remove(member);

@@ -78,6 +78,7 @@ record Features(History history, Verdict verdict) {
               Promise.EXERCISED,
               history.copies().onTables() >= LEAST_FRAGMENTS,
               () -> "tables answered only %d fragments".formatted(history.copies().onTables()));
+      case SOURCES -> {} // Its record is apart, for SourceRules.
       case SPLITS -> need(1, "splits", history.splits().stream());
       case UPGRADE ->
           need(1, "upgrades", history.episodes().stream().filter(Episode::raisesTheLevel));

@@ -17,6 +17,7 @@ public enum Promise {
   RECOVERS("the cluster recovers by itself"),
   BACKUP("a backup holds, and restores, exactly one fresh version, or does not look complete"),
   CHANGES("the change stream, applied to an export, gives a later export, blank nodes included"),
+  SOURCES("a store that follows a source holds one whole edition of it, and never an older one"),
   TOKEN_KEPT("a token works on every gateway from when it is made until it is revoked"),
   REVOKED("a revoked token never works again"),
   CANCELLED("I11: a query that is cancelled, or loses its client, stops"),

@@ -1,5 +1,6 @@
 package dev.hindsight.faults.check;
 
+import dev.hindsight.faults.history.Following;
 import dev.hindsight.faults.history.History;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -15,7 +16,7 @@ public final class Verdict {
 
   private Verdict() {}
 
-  public static Verdict of(History history) {
+  public static Verdict of(History history, Following following) {
     Verdict verdict = new Verdict();
     Horizon horizon = new Horizon(history);
     Receipts receipts = new Receipts(history, verdict);
@@ -26,6 +27,7 @@ public final class Verdict {
     new Tokens(history, verdict).check();
     new Rules(history, verdict).check();
     new ChangeRules(history, verdict).check();
+    new SourceRules(history, following, verdict).check();
     Plans.check(history, verdict);
     new Routes(history, verdict).check();
     new Features(history, verdict).check();

@@ -23,6 +23,8 @@ public enum Feature {
   TABLES,
   /** A growing backup, a standby that follows it, its promotion, and a restore to a time. */
   STANDBY,
+  /** A store that follows an endpoint. Only its own name turns it on. */
+  SOURCES,
   /** Automatic ones. */
   SPLITS,
   UPGRADE;

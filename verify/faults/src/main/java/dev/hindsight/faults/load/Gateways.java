@@ -62,15 +62,16 @@ public final class Gateways implements AutoCloseable {
     /** Responses about the cluster itself name no version. */
     boolean isAboutData() {
       return Stream.of(
-              "/tokens",
-              "/queries",
-              "/metrics",
-              "/copies",
-              "/stores",
-              "/explain",
-              "/shapes",
-              "/standby")
-          .noneMatch(target::startsWith);
+                  "/tokens",
+                  "/queries",
+                  "/metrics",
+                  "/copies",
+                  "/stores",
+                  "/explain",
+                  "/shapes",
+                  "/standby")
+              .noneMatch(target::startsWith)
+          && !(method.equals("PUT") && target.startsWith("/sources"));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.hindsight.faults.cluster.Cluster;
 import dev.hindsight.faults.cluster.Programs;
 import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.model.Dump;
+import dev.hindsight.faults.model.Editions;
 import dev.hindsight.faults.model.Requests;
 import dev.hindsight.faults.model.Stock;
 import java.io.BufferedReader;
@@ -35,6 +36,7 @@ final class SpareCluster implements AutoCloseable {
   void start() throws IOException, InterruptedException {
     stores.addAll(requests.stores());
     stores.add(Stock.STORE);
+    stores.add(Editions.STORE);
     String named = "--stores=" + String.join(",", stores);
     cluster.command("up", named, "--nodes=1", "--replicas=1", "--shards=3", "--port=" + port);
   }

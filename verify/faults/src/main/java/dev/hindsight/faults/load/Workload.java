@@ -206,6 +206,13 @@ public final class Workload implements AutoCloseable {
         setting.firstStores().getFirst(), () -> rights.secretOfReader(1).orElse("ended"));
   }
 
+  /** Has a store follow the server. */
+  public SourceClient follow(SourceServer server) throws IOException, InterruptedException {
+    SourceClient client = new SourceClient(gateways, server, clock);
+    client.start(streams);
+    return client;
+  }
+
   /** Adds the kinds of write that only the change stream can judge. */
   public void startChurn() {
     ChurnClient churn = new ChurnClient(gateways, requests);

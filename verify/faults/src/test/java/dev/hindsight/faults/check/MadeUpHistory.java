@@ -11,6 +11,7 @@ import dev.hindsight.faults.history.Copies;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.Following;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Outage;
 import dev.hindsight.faults.history.Read;
@@ -46,6 +47,7 @@ abstract class MadeUpHistory {
   final List<TokenRequest> tokenRequests = new ArrayList<>();
   final List<RuleRequest> ruleRequests = new ArrayList<>();
   final List<Cancellation> cancellations = new ArrayList<>();
+  final Following following = new Following(new ArrayList<>(), new ArrayList<>());
   final List<Episode> episodes = new ArrayList<>();
   final List<String> receipts = new ArrayList<>();
 
@@ -132,6 +134,6 @@ abstract class MadeUpHistory {
             receipts,
             loadBegan,
             at(1000));
-    assertEquals(Set.of(expected), Verdict.of(history).broken());
+    assertEquals(Set.of(expected), Verdict.of(history, following).broken());
   }
 }

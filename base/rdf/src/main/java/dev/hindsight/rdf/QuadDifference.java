@@ -1,0 +1,267 @@
+package dev.hindsight.rdf;
+
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.TermTable;
+import dev.hindsight.core.Terms;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds what turns the stored quads into the wanted ones, in bounded memory. It is a partitioned
+ * hash join: both sides go to scratch files, and each partition's wanted quads then fill a table in
+ * which its stored ones are looked up. Whole quads are compared, never just their hashes.
+ *
+ * <p>Its methods block. journal/difference-of-a-replacement.md has the alternatives.
+ */
+public final class QuadDifference implements AutoCloseable {
+  /** What a table takes for each quad, beyond its terms. */
+  private static final int ROW_OVERHEAD_BYTES = 48;
+
+  private static final long LEAST_TABLE_BYTES = 4 << 20;
+  private static final long MOST_TABLE_BYTES = 128 << 20;
+
+  /** The tables of all threads take one part in so many of the process's memory. Blanks, too. */
+  private static final int MEMORY_SHARE = 6;
+
+  private static final int SAMPLE_QUADS = 20_000;
+
+  /** Takes one thread's part of a difference. */
+  public record Sinks(QuadSink deleted, QuadSink added) {}
+
+  /**
+   * The size of a difference.
+   *
+   * @param wanted how many distinct quads are wanted
+   */
+  public record Counts(long wanted, long deleted, long added) {
+    static final Counts NONE = new Counts(0, 0, 0);
+
+    Counts plus(Counts more) {
+      return new Counts(wanted + more.wanted, deleted + more.deleted, added + more.added);
+    }
+  }
+
+  private final Path scratch;
+  private final boolean labelsAreNew;
+  private final List<QuadPartitions> wanted;
+  private final long tableBytes;
+  private QuadPartitions stored;
+
+  /**
+   * @param threads so many may give the wanted quads, and take the difference
+   * @param labelsAreNew whether no wanted blank node is a stored one. See {@link BlankMatching}
+   */
+  public QuadDifference(Path scratch, int threads, boolean labelsAreNew) {
+    this(
+        scratch,
+        threads,
+        labelsAreNew,
+        Math.clamp(share() / threads, LEAST_TABLE_BYTES, MOST_TABLE_BYTES));
+  }
+
+  QuadDifference(Path scratch, int threads, boolean labelsAreNew, long tableBytes) {
+    this.scratch = scratch;
+    this.labelsAreNew = labelsAreNew;
+    this.tableBytes = tableBytes;
+    wanted =
+        Stream.generate(() -> new QuadPartitions(scratch))
+            .limit(threads)
+            .collect(Collectors.toCollection(ArrayList::new));
+    stored = new QuadPartitions(scratch);
+  }
+
+  private static long share() {
+    return MemoryAccount.PROCESS.limitBytes() / MEMORY_SHARE;
+  }
+
+  /** One for each thread. They take quads with their graphs, and with any repeats. */
+  public List<? extends QuadSink> wanted() {
+    return wanted;
+  }
+
+  /** Forgets what the first of those was given, and gives the one that takes its place. */
+  public QuadSink wantedAnew() {
+    wanted.set(0, new QuadPartitions(scratch)).close();
+    return wanted.getFirst();
+  }
+
+  /** How many quads are wanted, with repeats. */
+  public long given() {
+    return wanted.stream().mapToLong(QuadPartitions::quads).sum();
+  }
+
+  /** Forgets the stored quads, and gives what takes them anew, each once. */
+  public QuadSink storedAnew() {
+    stored.close();
+    stored = new QuadPartitions(scratch);
+    return stored;
+  }
+
+  /** About what share of the larger side is in both, judging by some of the subjects. */
+  public double overlap() {
+    boolean matchesBlanks = bytesToMatchBlanks() > 0;
+    // By side, the quads that differ, and those that may yet turn out not to.
+    long[] differing = new long[2];
+    long[] undecided = new long[2];
+    IntFunction<QuadSink> counter =
+        side ->
+            (subject, _, object, graph) ->
+                (matchesBlanks && BlankMatching.concerns(subject, object, graph)
+                        ? undecided
+                        : differing)
+                    [side]++;
+    long sampled = 0;
+    try (Join join = new Join(new Sinks(counter.apply(0), counter.apply(1)))) {
+      for (int index = 0; index < QuadPartitions.COUNT && sampled < SAMPLE_QUADS; index++) {
+        sampled += join.compare(index).wanted;
+      }
+    }
+    long common = sampled - differing[1] - undecided[1] + Math.min(undecided[0], undecided[1]);
+    long larger = sampled + Math.max(0, differing[0] + undecided[0] - differing[1] - undecided[1]);
+    return larger == 0 ? 1 : (double) common / (double) larger;
+  }
+
+  /** Zero if they are not to be matched. */
+  private long bytesToMatchBlanks() {
+    long ofWanted = wanted.stream().mapToLong(QuadPartitions::bytesToMatchBlanks).sum();
+    long ofStored = stored.bytesToMatchBlanks();
+    return labelsAreNew && ofWanted > 0 && ofStored > 0 && ofWanted + ofStored <= share()
+        ? ofWanted + ofStored
+        : 0;
+  }
+
+  /**
+   * Hands over the difference, each quad once, on a thread for each pair of sinks. It may be asked
+   * again.
+   *
+   * @param check is called often, and throws to stop it
+   */
+  public Counts drain(List<Sinks> sinks, Executor threads, Runnable check) {
+    long blankBytes = bytesToMatchBlanks();
+    if (blankBytes == 0) {
+      return run(sinks, threads, check);
+    }
+    try (MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
+      memory.resizePatiently(blankBytes);
+      BlankMatching blanks = new BlankMatching();
+      Counts all = run(sinks.stream().map(blanks::before).toList(), threads, check);
+      long matched = blanks.drainUnmatched(sinks.getFirst());
+      return all.plus(new Counts(0, -matched, -matched));
+    }
+  }
+
+  private Counts run(List<Sinks> sinks, Executor threads, Runnable check) {
+    AtomicInteger next = new AtomicInteger();
+    List<CompletableFuture<Counts>> parts =
+        sinks.stream()
+            .map(own -> CompletableFuture.supplyAsync(() -> work(own, next, check), threads))
+            .toList();
+    try {
+      // It waits for all, also if one fails.
+      CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new)).join();
+    } catch (CompletionException failure) {
+      throw HindsightException.of(failure);
+    }
+    return parts.stream().map(CompletableFuture::join).reduce(Counts.NONE, Counts::plus);
+  }
+
+  private Counts work(Sinks sinks, AtomicInteger next, Runnable check) {
+    Counts counts = Counts.NONE;
+    try (Join join = new Join(sinks)) {
+      for (int index; (index = next.getAndIncrement()) < QuadPartitions.COUNT; ) {
+        check.run();
+        counts = counts.plus(join.compare(index));
+      }
+      return counts;
+    } finally {
+      next.set(QuadPartitions.COUNT);
+    }
+  }
+
+  /** Compares partitions, on one thread. */
+  private final class Join implements AutoCloseable {
+    private final Sinks sinks;
+    private final QuadRows rows = new QuadRows();
+    private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
+    private long deleted;
+
+    Join(Sinks sinks) {
+      this.sinks = sinks;
+    }
+
+    /** A partition that is too large for a table is read several times, for a part of it each. */
+    Counts compare(int index) {
+      long quads = wanted.stream().mapToLong(each -> each.quads(index)).sum();
+      long bytes = wanted.stream().mapToLong(each -> each.termBytes(index)).sum();
+      int passes = (int) Math.max(1, Math.ceilDiv(bytes + ROW_OVERHEAD_BYTES * quads, tableBytes));
+      Counts counts = Counts.NONE;
+      for (int pass = 0; pass < passes; pass++) {
+        // A row has the length of each term too, and parts are not quite equal.
+        long textBytes = (bytes + 5 * quads) / passes * 33 / 32;
+        memory.resizePatiently(textBytes + ROW_OVERHEAD_BYTES * quads / passes);
+        TermTable table = new TermTable();
+        table.makeRoom((int) (quads / passes), (int) textBytes);
+        counts = counts.plus(compare(index, pass, passes, table));
+      }
+      return counts;
+    }
+
+    private Counts compare(int index, int pass, int passes, TermTable table) {
+      Predicate<Slice> inPass = row -> passes == 1 || (row.hash() >>> 33) % passes == pass;
+      for (QuadPartitions each : wanted) {
+        each.read(
+            index,
+            row -> {
+              if (inPass.test(row)) {
+                table.intern(row.array(), row.offset(), row.length());
+              }
+            });
+      }
+      memory.insist(table.bytesHeld());
+      BitSet found = new BitSet(table.size() + 1);
+      deleted = 0;
+      stored.read(
+          index,
+          row -> {
+            if (inPass.test(row)) {
+              int id = table.find(row.array(), row.offset(), row.length());
+              if (id != Terms.UNBOUND) {
+                found.set(id);
+              } else {
+                deleted++;
+                rows.pass(row, sinks.deleted);
+              }
+            }
+          });
+      Slice row = new Slice();
+      for (int id = found.nextClearBit(1); id <= table.size(); id = found.nextClearBit(id + 1)) {
+        table.read(id, row);
+        rows.pass(row, sinks.added);
+      }
+      return new Counts(table.size(), deleted, table.size() - found.cardinality());
+    }
+
+    @Override
+    public void close() {
+      memory.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    wanted.forEach(QuadPartitions::close);
+    stored.close();
+  }
+}

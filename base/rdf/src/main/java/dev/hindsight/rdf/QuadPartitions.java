@@ -1,0 +1,216 @@
+package dev.hindsight.rdf;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.core.Checksums;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.RandomFile;
+import dev.hindsight.core.Slice;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Quads in a scratch file, partitioned by the hash of their subject. A few megabytes never reach
+ * the disk. One thread at a time adds; afterwards any number may read.
+ *
+ * <pre>
+ * partition = (term term term term)*
+ * term      = shared rest     it begins with so many bytes of the term above it
+ * </pre>
+ */
+final class QuadPartitions implements QuadSink, AutoCloseable {
+  private static final int PARTITION_BITS = 8;
+  static final int COUNT = 1 << PARTITION_BITS;
+
+  private static final int TERMS = 4;
+  private static final int BLOCK_BYTES = 16 << 10;
+  private static final int MOST_SHARED_BYTES = 127;
+
+  /** What a partition holds beside its block, and what the note of a written block takes. */
+  private static final int PARTITION_BYTES = 768;
+
+  private static final int NOTE_BYTES = 32;
+
+  private record Block(long offset, int length, int checksum) {}
+
+  private static final class Partition {
+    final List<Block> written = new ArrayList<>();
+    final byte[] above = new byte[TERMS * MOST_SHARED_BYTES];
+    final int[] aboveLengths = new int[TERMS];
+    Encoder held = new Encoder(64);
+    long quads;
+    long termBytes;
+
+    void add(int column, Slice term) {
+      int start = column * MOST_SHARED_BYTES;
+      int kept = Math.min(term.length(), MOST_SHARED_BYTES);
+      int mismatch =
+          Arrays.mismatch(
+              above,
+              start,
+              start + aboveLengths[column],
+              term.array(),
+              term.offset(),
+              term.offset() + kept);
+      int shared = mismatch < 0 ? kept : mismatch;
+      int rest = term.length() - shared;
+      held.number(shared).number(rest).raw(term.array(), term.offset() + shared, rest);
+      System.arraycopy(term.array(), term.offset() + shared, above, start + shared, kept - shared);
+      aboveLengths[column] = kept;
+      termBytes += term.length();
+    }
+  }
+
+  private final Path scratch;
+  private final @Nullable Partition[] partitions = new Partition[COUNT];
+  private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
+  private @Nullable RandomFile file;
+  private long fileBytes;
+  private long heldBytes;
+  private long quads;
+  private long blankQuads;
+  private long blankBytes;
+
+  QuadPartitions(Path scratch) {
+    this.scratch = scratch;
+  }
+
+  /** The graph must be given. */
+  @Override
+  public void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice graph) {
+    int index = (int) (subject.hash() >>> (Long.SIZE - PARTITION_BITS));
+    Partition partition = partitions[index];
+    if (partition == null) {
+      partition = new Partition();
+      partitions[index] = partition;
+      heldBytes += PARTITION_BYTES;
+    }
+    int room = partition.held.array().length;
+    long before = partition.termBytes;
+    partition.add(0, subject);
+    partition.add(1, predicate);
+    partition.add(2, object);
+    partition.add(3, requireNonNull(graph));
+    partition.quads++;
+    quads++;
+    if (BlankMatching.concerns(subject, object, graph)) {
+      blankQuads++;
+      blankBytes += partition.termBytes - before;
+    }
+    // A block that has just room for a usual quad is written, so that it need not grow.
+    if (partition.held.size() >= BLOCK_BYTES - PARTITION_BYTES) {
+      write(partition);
+    }
+    heldBytes += partition.held.array().length - room;
+    if (heldBytes > memory.bytes()) {
+      memory.resizePatiently(heldBytes);
+    }
+  }
+
+  private void write(Partition partition) {
+    Encoder held = partition.held;
+    try {
+      if (file == null) {
+        file = RandomFile.temporary(Files.createDirectories(scratch), "quads-");
+      }
+      file.write(fileBytes, held.array(), 0, held.size());
+    } catch (IOException failure) {
+      throw LastRows.diskFailed(failure);
+    }
+    partition.written.add(
+        new Block(fileBytes, held.size(), Checksums.of(held.array(), held.size())));
+    fileBytes += held.size();
+    heldBytes += NOTE_BYTES;
+    held.clear();
+    partition.held = held.array().length > 2 * BLOCK_BYTES ? new Encoder(64) : held;
+  }
+
+  /** With repeats. */
+  long quads() {
+    return quads;
+  }
+
+  long quads(int index) {
+    Partition partition = partitions[index];
+    return partition == null ? 0 : partition.quads;
+  }
+
+  long termBytes(int index) {
+    Partition partition = partitions[index];
+    return partition == null ? 0 : partition.termBytes;
+  }
+
+  /** The memory that a {@link BlankMatching} would take for its quads. */
+  long bytesToMatchBlanks() {
+    return BlankMatching.bytesFor(blankQuads, blankBytes);
+  }
+
+  /** Gives a partition's quads as {@link QuadRows} has them. Each is valid during its call only. */
+  void read(int index, Consumer<Slice> rows) {
+    Partition partition = partitions[index];
+    if (partition == null) {
+      return;
+    }
+    RowDecoder decoder = new RowDecoder(rows);
+    Slice buffer = new Slice();
+    for (Block block : partition.written) {
+      byte[] bytes = buffer.reserve(block.length);
+      try {
+        requireNonNull(file).read(block.offset, bytes, 0, block.length);
+        if (Checksums.of(bytes, block.length) != block.checksum) {
+          throw new IOException("a scratch file in " + scratch + " was damaged");
+        }
+      } catch (IOException failure) {
+        throw LastRows.diskFailed(failure);
+      }
+      decoder.decode(new Decoder(bytes, 0, block.length));
+    }
+    decoder.decode(new Decoder(partition.held.array(), 0, partition.held.size()));
+  }
+
+  private static final class RowDecoder {
+    private final Consumer<Slice> rows;
+    private final Slice rest = new Slice();
+    private final Slice whole = new Slice();
+    private final int[] starts = new int[TERMS];
+    private Encoder row = new Encoder(512);
+    private Encoder above = new Encoder(512);
+
+    RowDecoder(Consumer<Slice> rows) {
+      this.rows = rows;
+    }
+
+    void decode(Decoder block) {
+      while (block.hasMore()) {
+        Encoder next = above;
+        above = row;
+        row = next;
+        next.clear();
+        for (int column = 0; column < TERMS; column++) {
+          int shared = block.natural();
+          block.slice(rest);
+          int start = next.number(shared + rest.length()).size();
+          next.raw(above.array(), starts[column], shared)
+              .raw(rest.array(), rest.offset(), rest.length());
+          starts[column] = start;
+        }
+        rows.accept(whole.set(next.array(), 0, next.size()));
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    memory.close();
+    IOUtils.closeQuietly(file);
+  }
+}

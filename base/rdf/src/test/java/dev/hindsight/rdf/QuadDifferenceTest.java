@@ -1,0 +1,169 @@
+package dev.hindsight.rdf;
+
+import static java.util.Objects.requireNonNull;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.hindsight.core.Quad;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.jena.graph.Graph;
+import org.apache.jena.graph.GraphMemFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class QuadDifferenceTest {
+  private static final Term GRAPH = Term.iri("urn:g");
+  private static final Term LINK = Term.iri("urn:link");
+
+  @TempDir Path scratch;
+  private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
+  private final List<Quad> deleted = Collections.synchronizedList(new ArrayList<>());
+  private final List<Quad> added = Collections.synchronizedList(new ArrayList<>());
+
+  private static void give(Quad quad, QuadSink sink) {
+    Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
+    quad.copyTo(terms);
+    sink.accept(terms[0], terms[1], terms[2], terms[3]);
+  }
+
+  private static QuadSink into(List<Quad> quads) {
+    return (s, p, o, g) ->
+        quads.add(new Quad(s.toTerm(), p.toTerm(), o.toTerm(), requireNonNull(g).toTerm()));
+  }
+
+  private QuadDifference.Counts compare(
+      Collection<Quad> stored, Collection<Quad> wanted, long tableBytes) {
+    deleted.clear();
+    added.clear();
+    try (QuadDifference difference = new QuadDifference(scratch, 2, true, tableBytes)) {
+      QuadSink old = difference.storedAnew();
+      stored.forEach(quad -> give(quad, old));
+      wanted.forEach(quad -> give(quad, difference.wanted().get(random.nextInt(2))));
+      var sinks = new QuadDifference.Sinks(into(deleted), into(added));
+      return difference.drain(List.of(sinks, sinks), Thread::startVirtualThread, () -> {});
+    }
+  }
+
+  /** A few subjects have so many long quads that their partitions reach the disk. */
+  private Quad anyQuad() {
+    int number = random.nextInt(40);
+    return new Quad(
+        Term.iri("urn:s" + random.nextInt(random.nextBoolean() ? 3 : 300)),
+        Term.iri("urn:p" + random.nextInt(12)),
+        Term.string(number + "x".repeat(number * 9) + random.nextInt(3)),
+        Term.iri("urn:g" + random.nextInt(2)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 1 << 24})
+  void itIsTheDifferenceOfTwoSetsHoweverLittleFitsInATable(long tableBytes) {
+    Set<Quad> stored = Stream.generate(this::anyQuad).limit(15_000).collect(Collectors.toSet());
+    List<Quad> given = Stream.generate(this::anyQuad).limit(15_000).toList();
+    Set<Quad> wanted = Set.copyOf(given);
+
+    QuadDifference.Counts counts = compare(stored, given, tableBytes);
+
+    assertEquals(without(stored, wanted), Set.copyOf(deleted));
+    assertEquals(without(wanted, stored), Set.copyOf(added));
+    assertEquals(
+        new QuadDifference.Counts(
+            wanted.size(), without(stored, wanted).size(), without(wanted, stored).size()),
+        counts);
+    assertEquals(counts.deleted() + counts.added(), deleted.size() + added.size());
+  }
+
+  private static Set<Quad> without(Collection<Quad> all, Collection<Quad> others) {
+    Set<Quad> left = new HashSet<>(all);
+    others.forEach(left::remove);
+    return left;
+  }
+
+  /** A list of mostly equal members, and two equal trees under one node. */
+  private List<Quad> structures(String prefix, String lastMember) {
+    List<Quad> quads = new ArrayList<>();
+    IntFunction<Term> node = number -> Term.blank(prefix + number);
+    quads.add(new Quad(Term.iri("urn:list"), LINK, node.apply(0), GRAPH));
+    for (int at = 0; at < 100; at++) {
+      quads.add(
+          new Quad(
+              node.apply(at),
+              Term.iri("urn:first"),
+              Term.string(at == 99 ? lastMember : "same"),
+              GRAPH));
+      quads.add(new Quad(node.apply(at), LINK, node.apply(at + 1), GRAPH));
+    }
+    for (int branch : new int[] {210, 220}) {
+      quads.add(new Quad(node.apply(200), LINK, node.apply(branch), GRAPH));
+      quads.add(new Quad(node.apply(branch), LINK, node.apply(branch + 1), GRAPH));
+      quads.add(new Quad(node.apply(branch + 1), LINK, Term.string("leaf"), GRAPH));
+      // Two components that are alike.
+      quads.add(new Quad(Term.iri("urn:twins"), LINK, node.apply(branch + 100), GRAPH));
+    }
+    Collections.shuffle(quads, random);
+    return quads;
+  }
+
+  @Test
+  void onlyTheBlankStructuresThatChangedAreWritten() {
+    assertEquals(
+        new QuadDifference.Counts(209, 0, 0),
+        compare(structures("old", "z"), structures("new", "z"), 1 << 20));
+    assertEquals(
+        new QuadDifference.Counts(209, 201, 201),
+        compare(structures("old", "z"), structures("new", "y"), 1 << 20));
+  }
+
+  /** Such small graphs often have equal colours, and are often isomorphic. */
+  @Test
+  void theResultIsIsomorphicToWhatWasWanted() {
+    int matched = 0;
+    for (int round = 0; round < 300; round++) {
+      Set<Quad> stored = cycles("old");
+      Set<Quad> wanted = cycles("new");
+      compare(stored, wanted, 1 << 20);
+      Set<Quad> result = without(stored, deleted);
+      matched += result.size();
+      result.addAll(added);
+      assertTrue(graphOf(result).isIsomorphicWith(graphOf(wanted)), stored + " to " + wanted);
+    }
+    assertTrue(matched > 50, "matched " + matched);
+  }
+
+  private Set<Quad> cycles(String prefix) {
+    Set<Quad> quads = new HashSet<>();
+    for (int rounds = random.nextInt(1, 3); rounds > 0; rounds--) {
+      List<Integer> next = new ArrayList<>(List.of(0, 1, 2, 3, 4, 5));
+      Collections.shuffle(next, random);
+      for (int at = 0; at < next.size(); at++) {
+        quads.add(
+            new Quad(Term.blank(prefix + at), LINK, Term.blank(prefix + next.get(at)), GRAPH));
+      }
+    }
+    return quads;
+  }
+
+  private static Graph graphOf(Set<Quad> quads) {
+    Graph graph = GraphMemFactory.createDefaultGraph();
+    quads.forEach(
+        quad ->
+            graph.add(
+                Nodes.node(quad.subject()),
+                Nodes.node(quad.predicate()),
+                Nodes.node(quad.object())));
+    return graph;
+  }
+}

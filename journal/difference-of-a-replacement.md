@@ -1,0 +1,30 @@
+# The difference of a replacement
+
+## The problem
+
+A replacing load cleared its store and added the file. For 100 changed triples of 788,067, the change stream and every backup got 1,576,134 rows, and copies and views were built again.
+
+## Where to compare
+
+| Option | Judgement |
+|---|---|
+| Replicas compare as they apply | No race. But every replica still builds and ships all segments, and the commit's record cannot say which predicates are untouched, so copies and views gain nothing. |
+| The gateway keeps a hash of each quad | Less scratch, but it needs a second scan for the deleted quads, and a collision loses a change. |
+| The gateway sorts both sides | Sorting long terms costs more than hashing them. |
+| The gateway joins both sides by hash partitions | Chosen. Only this was built. |
+
+Both sides go to 256 partitions by subject, each term written as what follows the prefix that it shares with the one above. Partitions by subject keep a record's quads together for the segments. The stored side is read while the file arrives.
+
+## Races
+
+The difference is right only for the snapshot that was read, so the ledger checks that the store or graph is unchanged. After a loss the stored side is read again, with the right of way if a try takes under five seconds. After three tries, or two slow ones, the load clears and adds as before, which cannot lose. Patching the difference from the change stream was not built: it still needs a quiet moment to commit.
+
+## Blank nodes
+
+Each file's blank nodes are new, so they would always differ. Keeping a file's labels would be wrong, since `_:b0` may be another node tomorrow, and other graphs may point at it. Instead the components that blank nodes join are matched by a canonical form, whose equality proves an isomorphism. It is in memory, so past a share of the heap they are all rewritten.
+
+## What was nearly missed
+
+- Repairs replay later writes on an earlier state. A replacement used to spell all of its content; a difference lacks the quads that a bad write had added and the file has too. So the write carries a mark, and the replay gives each quad that was named since the bad write the state that it had after the replacement.
+- A replacement keeps a state for a rollback however little it changes. Replicas knew one by its cleared graphs, and now also by that mark.
+- Only emptying a store releases its prefixes, so a load that leaves one unused still replaces everything.

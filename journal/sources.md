@@ -1,0 +1,31 @@
+# Stores that follow a source
+
+## The problem
+
+Some stores are other teams' Fuseki or Virtuoso. In a trial on the drug data, queries through `SERVICE` took 25 to 470 times as long as local ones, no password could be given, and `LOAD` of a Virtuoso's `CONSTRUCT` reported success with 10,001 of 502,409 triples.
+
+## Where the state lives
+
+A refresh that finds no change must take no version, and every change of a setting takes one. So the ledger cannot hold a lease that is renewed, nor the time of the last refresh.
+
+| Option | Why not |
+|---|---|
+| A lease and the status as settings | A version at each refresh, and waiting readers and backups see each. |
+| No owner; each commit only checks that the store is unchanged since its fetch began | A fetches B's predecessor and stalls. The source goes back, and B finds no change, so it commits nothing. A then commits older data over an acknowledged refresh. |
+| The gateway that is asked takes the source over | A version whenever a balancer picks another gateway. |
+
+So the source's one setting names its gateway, and changes only at a takeover. A commit has that setting among its reads. Requests are passed to that gateway. The same read lets the ledger refuse every other write to the store, which a gateway's own check could miss for a second. Outcomes go from gateway to gateway as ages, stamped with the time of the question, so they can only seem older.
+
+## Reading an endpoint
+
+Tried on Fuseki 6.2.0 and Virtuoso 7.2.5, with its cap at 10,000 rows.
+
+- Virtuoso marks a capped `SELECT` with a header, but not a `CONSTRUCT`, nor its graph store, which gave 10,001 triples with a correct length. So a dump from Virtuoso must be a static file. Counting works for any server, and is what decides.
+- Its JSON writes `true` as `1`, and a double with six digits; its N-Triples cut doubles too. `STR` gives twelve digits, so the query asks for that as well.
+- A page of 10,000 rows takes it 1.1 s as JSON and 0.27 s as XML. JSON is still preferred, since XML cannot carry every character. An offset of 400,000 cost nothing more.
+- Pages have no order, since it refuses to sort that many rows. The distinct triples are therefore counted too, which the comparison does anyway.
+- Fuseki asks for a digest by default. The JDK's client has only Basic, and Jena's helper is not public, so the answer is computed here from Jena's parsed challenge.
+
+## Credentials
+
+The first sketch let a store's administrator name any file. That would send another team's password to an address of the caller's choice, or copy that team's data. So naming a file takes `admin` on `*`. A test whose server quoted the request's header in a bad answer found the Base64 of the password in a parser's message; failures are now scrubbed.

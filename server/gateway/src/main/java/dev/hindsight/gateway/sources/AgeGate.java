@@ -1,0 +1,73 @@
+package dev.hindsight.gateway.sources;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Standby;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Term;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryRunner;
+import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.plan.Pattern;
+import dev.hindsight.wire.Fiber;
+import java.util.List;
+
+/**
+ * Fails a query that needs a store whose data is past its greatest age. It needs the store if one
+ * of its patterns names a graph of that store, or a predicate that the store has.
+ */
+public record AgeGate(QueryRunner next, StatusBoard board) implements QueryRunner {
+  @Override
+  public void run(Query query, ResultSink sink) {
+    for (Source source : Source.allIn(query.catalog())) {
+      if (source.order().maxAge() != null && isTooOld(source) && needs(query, source)) {
+        requireRefreshed(source);
+      }
+    }
+    next.run(query, sink);
+  }
+
+  @Override
+  public boolean awaitOthers(Query query) {
+    return next.awaitOthers(query);
+  }
+
+  private boolean isTooOld(Source source) {
+    return board
+        .of(source)
+        .isOlderThan(requireNonNull(source.order().oldest()), ScaledTime.nanos());
+  }
+
+  /** A refresh may have ended since this gateway last asked. */
+  private void requireRefreshed(Source source) {
+    Fiber.await(board.ask(source.gateway()));
+    if (isTooOld(source)) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "store %s has not been refreshed from its source within %s; 'hindsight source list' says why"
+              .formatted(source.store(), source.order().maxAge()));
+    }
+  }
+
+  private static boolean needs(Query query, Source source) {
+    Catalog catalog = query.catalog();
+    long store = source.storeIn(catalog).mask();
+    // A standby has its data from the primary, and never asks the source.
+    if ((query.stores() & store) == 0 || Standby.isFollowing(catalog)) {
+      return false;
+    }
+    for (Pattern pattern : Pattern.allOf(query.shape())) {
+      List<Term> graphs = pattern.graphs(query);
+      Term predicate = pattern.predicate(query.parameters());
+      if (graphs != null
+          ? graphs.stream().anyMatch(graph -> (catalog.holders(graph) & store) != 0)
+          : predicate == null || (catalog.summary().stores(predicate) & store) != 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,268 @@
+package dev.hindsight.gateway.sources;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
+import dev.hindsight.catalog.ReadSet;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.call.OutageGate;
+import dev.hindsight.gateway.outbound.Credential;
+import dev.hindsight.gateway.outbound.Downloads;
+import dev.hindsight.gateway.write.StoreDifference;
+import dev.hindsight.gateway.write.UploadedFiles;
+import dev.hindsight.operators.Deadline;
+import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryRunner;
+import dev.hindsight.rdf.QuadDifference;
+import dev.hindsight.rdf.QuadSink;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.writer.BulkLoad;
+import dev.hindsight.writer.ReadsChanged;
+import dev.hindsight.writer.Write;
+import io.netty.channel.EventLoopGroup;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One refresh of a store. It runs on one thread, and any other may stop it. */
+final class Refresh {
+  private static final Duration LONGEST_SILENCE = Duration.ofMinutes(10);
+  private static final int READINGS = 3;
+  private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** The store's source is no longer the one that the refresh began with. */
+  static final class Superseded extends HindsightException {
+    Superseded() {
+      super(ErrorCode.CONFLICT, "the source was changed, or another gateway has taken it over");
+    }
+  }
+
+  /**
+   * What refreshes work with.
+   *
+   * @param runner reads a store whatever its age
+   */
+  record Tools(Backend backend, QueryRunner runner, EventLoopGroup loops) {}
+
+  private final Tools tools;
+  private final Backend backend;
+  private final Source source;
+  private final Store store;
+  private final Catalog first;
+  private final Deadline deadline = Deadline.afterMillis(UploadedFiles.USUAL_TIMEOUT_MILLIS);
+  private volatile @Nullable Downloads downloads;
+  private volatile @Nullable HindsightException stopped;
+  private volatile @Nullable Catalog reading;
+  private LongConsumer requireAll = _ -> {};
+
+  /** The source is that of the snapshot. */
+  Refresh(Tools tools, Source source, Catalog snapshot) {
+    this.tools = tools;
+    this.source = source;
+    backend = tools.backend;
+    store = source.storeIn(snapshot);
+    first = snapshot;
+  }
+
+  /** After any failure but {@code WRITE_OUTCOME_UNKNOWN}, the store is unchanged. */
+  SourceStatus.Fresh run() {
+    long beganNanos = ScaledTime.nanos();
+    Credential credential = source.order().credential();
+    Downloads from =
+        new Downloads(backend.fetcher(), source.order().address(), credential, deadline);
+    downloads = from;
+    int threads = source.order().dump() == null ? 1 : UploadedFiles.THREADS;
+    try (StoreDifference difference = new StoreDifference(backend, store, null, threads, true)) {
+      CompletableFuture<Void> fetched =
+          CompletableFuture.runAsync(() -> fetch(from, difference), backend.workers());
+      HindsightException failure = readStored(difference, first, fetched);
+      Fiber.await(fetched);
+      return commit(difference, failure, beganNanos);
+    } catch (RuntimeException thrown) {
+      HindsightException failure = HindsightException.of(thrown);
+      if (failure.code() != ErrorCode.WRITE_OUTCOME_UNKNOWN) {
+        failure = requireNonNullElse(stopped, failure);
+      }
+      throw credential == null ? failure : credential.hiddenIn(failure);
+    }
+  }
+
+  private void fetch(Downloads from, StoreDifference difference) {
+    QuadDifference quads = difference.quads();
+    if (source.order().dump() != null) {
+      new DumpReader(backend, from, deadline)
+          .read(quads.wanted().stream().map(sink -> new Placing(difference, sink)).toList());
+      return;
+    }
+    EndpointReader endpoint =
+        new EndpointReader(
+            from, source.order().graph(), () -> new Placing(difference, quads.wantedAnew()));
+    endpoint.read();
+    requireAll = endpoint::requireAll;
+  }
+
+  /** Puts triples in the store's own graph, and refuses the graphs of other stores. */
+  private final class Placing implements QuadSink {
+    private final StoreDifference difference;
+    private final QuadSink next;
+    private final Slice own = new Slice().set(store.graph());
+    private final Slice checked = new Slice().set(store.graph());
+
+    Placing(StoreDifference difference, QuadSink next) {
+      this.difference = difference;
+      this.next = next;
+    }
+
+    @Override
+    public void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice graph) {
+      if (graph != null && Slice.compare(graph, checked) != 0) {
+        Term name = graph.toTerm();
+        int home = first.home(name);
+        if (home != store.id() && (home != GraphHomes.NONE || GraphHomes.isOwn(name))) {
+          throw new HindsightException(
+              ErrorCode.CONFLICT,
+              "the dump has the graph %s, which cannot be in this store".formatted(name));
+        }
+        difference.noteGraph(first, name);
+        checked.set(name);
+      }
+      next.accept(subject, predicate, object, graph == null ? own : graph);
+    }
+  }
+
+  /** Gives the failure, if there is one. */
+  private @Nullable HindsightException readStored(
+      StoreDifference difference, Catalog snapshot, CompletableFuture<?> fetched) {
+    if (!StoreDifference.canCompare(snapshot, store)) {
+      return null;
+    }
+    // All are read, however few are fetched, so that the status can say how many were deleted.
+    CompletableFuture<?> failed = fetched.thenCompose(_ -> new CompletableFuture<Void>());
+    reading = snapshot;
+    try {
+      Fiber.await(
+          Fiber.start(
+              tools.loops.next(),
+              () -> {
+                difference.readStored(
+                    (parsed, dataset) ->
+                        new Query(
+                            parsed.shape(),
+                            parsed.parameters(),
+                            dataset,
+                            snapshot,
+                            store.mask(),
+                            deadline,
+                            true,
+                            false,
+                            null),
+                    tools.runner::run,
+                    failed);
+                return true;
+              }));
+      return null;
+    } catch (HindsightException failure) {
+      return failure;
+    } finally {
+      reading = null;
+    }
+  }
+
+  /** A reading that has failed, or is outdated, is made again. The source is not asked again. */
+  private SourceStatus.Fresh commit(
+      StoreDifference difference, @Nullable HindsightException firstFailure, long beganNanos) {
+    HindsightException failure = firstFailure;
+    for (int readings = 1; ; readings++) {
+      if (failure == null) {
+        try {
+          return write(difference, beganNanos);
+        } catch (ReadsChanged changed) {
+          failure = changed;
+        }
+      }
+      if (readings == READINGS) {
+        throw failure;
+      }
+      Fiber.sleepNanos(PAUSE_NANOS);
+      failure = readStored(difference, snapshot(), CompletableFuture.completedFuture(true));
+    }
+  }
+
+  /** One in which this gateway still refreshes this source. */
+  private Catalog snapshot() {
+    deadline.check();
+    Catalog now = Fiber.await(backend.ledger().snapshot());
+    if (!isOf(now) || now.timeline().name() != first.timeline().name()) {
+      throw new Superseded();
+    }
+    OutageGate.requireInService(now, store.mask());
+    return now;
+  }
+
+  private boolean isOf(Catalog catalog) {
+    return source.equals(Source.of(catalog, source.store()));
+  }
+
+  private SourceStatus.Fresh write(StoreDifference difference, long beganNanos) {
+    Catalog now = snapshot();
+    List<ReadSet.Setting> guard = List.of(ReadSet.Setting.in(now, Source.keyOf(store.name())));
+    boolean small = !difference.releasesPrefixes(now) && difference.isSmall();
+    Write rest =
+        (small ? Write.EMPTY : StoreDifference.clearing(now, store))
+            .withNewGraphStore(store.name())
+            .allowedIn(store.mask())
+            .unless(deadline::isCancelled)
+            .withReads(
+                small ? difference.basis(guard) : StoreDifference.basis(now, store, null, guard));
+    BulkLoad load = Fiber.await(backend.writer().beginLoad(rest));
+    try {
+      load.limit(deadline.remainingMillis(), deadline::check);
+      QuadDifference.Counts counts =
+          small
+              ? difference.fill(load, deadline::check)
+              : difference.fillWhole(load, deadline::check);
+      requireAll.accept(counts.wanted());
+      long version =
+          counts.deleted() + counts.added() == 0
+              ? snapshot().version()
+              : Fiber.await(load.commit(rest, deadline.remainingMillis()));
+      return new SourceStatus.Fresh(beganNanos, version, counts);
+    } finally {
+      load.abort();
+    }
+  }
+
+  /** The snapshot that it is reading, if any. */
+  @Nullable Catalog reading() {
+    return reading;
+  }
+
+  /** Stops it if its server is silent, or its source has changed by a later version. */
+  void review(Catalog latest) {
+    Downloads from = downloads;
+    if (latest.version() > first.version() && !isOf(latest)) {
+      stop(new Superseded());
+    } else if (from != null && from.isSilentFor(LONGEST_SILENCE)) {
+      stop(from.failed("it has sent nothing for ten minutes"));
+    }
+  }
+
+  void stop(HindsightException cause) {
+    stopped = cause;
+    deadline.cancel();
+    Downloads from = downloads;
+    if (from != null) {
+      from.stop();
+    }
+  }
+}
