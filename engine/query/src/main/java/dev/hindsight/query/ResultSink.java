@@ -51,6 +51,9 @@ public interface ResultSink {
     return false;
   }
 
+  /** Says that the rows which follow are all those of a kept result, which has this note. */
+  default void kept(RowsNote note) {}
+
   /** Says what the answer depends on, if the run has noted that. */
   default void watch(Watch watch) {}
 

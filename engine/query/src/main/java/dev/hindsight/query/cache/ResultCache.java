@@ -22,6 +22,7 @@ import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultSink;
+import dev.hindsight.query.RowsNote;
 import dev.hindsight.query.Served;
 import dev.hindsight.query.plan.QueryBlocks;
 import java.util.Arrays;
@@ -92,6 +93,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     final Summary summary;
 
     final Dependence dependence;
+    final RowsNote note = new RowsNote();
 
     /** The newest version at which it is known to be the answer. */
     volatile long version;
@@ -125,7 +127,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     }
 
     int bytes() {
-      return 400
+      return 450
           + text.length
           + 4 * (ends.length + rows * columns.length)
           + 8 * regions.length
@@ -346,6 +348,7 @@ public final class ResultCache implements QueryRunner, MemoryAccount.Cache {
     sink.plan(entry.plan, entry.source);
     sink.served(Served.CACHE);
     if (entry.rows > 0) {
+      sink.kept(entry.note);
       sink.rows(entry.columns, entry.rows, entry);
     }
     return true;

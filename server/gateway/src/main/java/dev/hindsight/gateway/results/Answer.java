@@ -201,7 +201,7 @@ public abstract sealed class Answer implements ResultSink
       Output out = output();
       end(out);
       if (tag != null) {
-        tag.addWritten(out);
+        tag.end(out);
       }
     }
     return conditions != null && tag != null && conditions.names(tag.text());
@@ -257,8 +257,11 @@ public abstract sealed class Answer implements ResultSink
         begin();
       }
       response().part(out.bytes(), out.length());
-      out.clear();
       tag = conditions == null ? null : tag;
+      if (tag != null) {
+        tag.settle(out);
+      }
+      out.clear();
       if (tag != null) {
         tag.skipWritten(out);
       }

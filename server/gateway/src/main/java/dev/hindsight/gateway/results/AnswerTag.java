@@ -3,8 +3,10 @@ package dev.hindsight.gateway.results;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.query.RowsNote;
 import dev.hindsight.sparql.ParsedQuery;
 import io.netty.util.AsciiString;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entity tag of an answer: a hash of its rows as they are written. The order of the rows counts
@@ -19,8 +21,21 @@ final class AnswerTag {
   /** With 1 the hash is a sum, in which order does not count. */
   private final long factor;
 
+  /**
+   * The ends of the rows that are not hashed yet. Bytes that were only just stored are slow to
+   * load.
+   */
+  private final int[] ends = new int[16];
+
+  private int pending;
   private long hash;
   private int from;
+
+  /** Where the hash of the same rows is noted, for answers of one kind. */
+  private @Nullable RowsNote note;
+
+  private long kind;
+  private boolean isRecalled;
 
   AnswerTag(boolean ordered) {
     factor = ordered ? ODD : 1;
@@ -35,16 +50,55 @@ final class AnswerTag {
     return top instanceof Algebra.Order && query.form() == ParsedQuery.Form.SELECT;
   }
 
-  /** Adds the bytes that were written since the last call, without a comma between rows. */
+  /** Adds the bytes that were written since the last call. They must stay until {@link #settle}. */
   void addWritten(Output out) {
+    if (!isRecalled) {
+      if (pending == ends.length) {
+        settle(out);
+      }
+      ends[pending++] = out.length();
+    }
+  }
+
+  /** Hashes the rows that were added, each without the comma that may part it from the last. */
+  void settle(Output out) {
     byte[] bytes = out.bytes();
-    int start = from < out.length() && bytes[from] == ',' ? from + 1 : from;
-    from = out.length();
-    add(HASHER.hashBytesToLong(bytes, start, from - start));
+    for (int row = 0; row < pending; from = ends[row++]) {
+      int start = from < ends[row] && bytes[from] == ',' ? from + 1 : from;
+      add(HASHER.hashBytesToLong(bytes, start, ends[row] - start));
+    }
+    pending = 0;
+  }
+
+  /**
+   * Spares the rows their hashing if an equal answer has left its tag with them. Call it when only
+   * the answer's head is written.
+   *
+   * @param style with the head, it decides how the rows are written
+   */
+  void recall(RowsNote kept, int style, Output out) {
+    settle(out);
+    note = kept;
+    kind = combine(hash, style);
+    RowsNote.Digest known = kept.get();
+    if (known != null && known.kind() == kind) {
+      isRecalled = true;
+      hash = known.value();
+    }
+  }
+
+  /** Adds what follows the last row. */
+  void end(Output out) {
+    addWritten(out);
+    settle(out);
+    if (note != null && !isRecalled) {
+      note.set(new RowsNote.Digest(kind, hash));
+    }
   }
 
   /** Leaves out what the buffer now holds. Call it when the buffer was cleared, too. */
   void skipWritten(Output out) {
+    settle(out);
     from = out.length();
   }
 
@@ -60,6 +114,9 @@ final class AnswerTag {
   void reset() {
     hash = 0;
     from = 0;
+    pending = 0;
+    note = null;
+    isRecalled = false;
   }
 
   AsciiString text() {

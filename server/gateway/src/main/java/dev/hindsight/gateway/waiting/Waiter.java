@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One read between two of its runs. For its connection's loop. */
 final class Waiter {
-  /** A read that runs again in vain does so at most this often. */
-  private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   private static final long ACCESS_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -23,7 +21,7 @@ final class Waiter {
   final CompletableFuture<Boolean> woken = new CompletableFuture<>();
 
   private final Call call;
-  private final Watch watch;
+  private final @Nullable Watch watch;
   private final Predicate<Catalog> sameQuery;
   private final long readable;
   private final long earliestNanos;
@@ -35,28 +33,31 @@ final class Waiter {
    * Begins a wait.
    *
    * @param call gives the caller and the exchange
+   * @param watch null if the last run was refused, so that it is due after its pause
    * @param readable the mask of the stores that the caller could read in the last run
    */
   Waiter(
       Call call,
-      Watch watch,
+      @Nullable Watch watch,
       Predicate<Catalog> sameQuery,
       long readable,
-      boolean wasWoken,
+      long pauseNanos,
       long endNanos) {
     this.call = call;
     this.watch = watch;
     this.sameQuery = sameQuery;
     this.readable = readable;
     long now = Time.nanos();
-    earliestNanos = wasWoken ? now + SPACING_NANOS : now;
+    earliestNanos = now + pauseNanos;
     latestNanos =
-        watch.dependsOnDataAlone() ? endNanos : now + Math.min(endNanos - now, POLL_NANOS);
+        watch == null || watch.dependsOnDataAlone()
+            ? endNanos
+            : now + Math.min(endNanos - now, POLL_NANOS);
     accessNanos = now + ACCESS_NANOS;
   }
 
   long bytes() {
-    return watch.bytes();
+    return watch == null ? 0 : watch.bytes();
   }
 
   /** Whether it should run again, by the newest catalog that the gateway has heard of. */
@@ -67,6 +68,9 @@ final class Waiter {
     }
     if (now - earliestNanos < 0) {
       return false;
+    }
+    if (watch == null) {
+      return true;
     }
     if (latest != null && latest != checked) {
       checked = latest;

@@ -3,6 +3,8 @@ package dev.hindsight.gateway.waiting;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Time;
@@ -33,6 +35,14 @@ public final class WaitingReads {
   private static final int WAITER_BYTES = 5 << 10;
 
   private static final long POOL_BYTES = MemoryAccount.PROCESS.limitBytes() / 3;
+
+  /**
+   * A read that has run again in vain pauses for so long. One that is refused pauses longer each
+   * time.
+   */
+  private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  private static final int MOST_DOUBLINGS = 3;
 
   /** A read that may be run many times, each with a call of its own. */
   public interface Read {
@@ -89,6 +99,7 @@ public final class WaitingReads {
     private final Read read;
     private final Conditions conditions;
     private final long endNanos;
+    private int refusals;
 
     Wait(Call first, Read read, Conditions conditions) {
       this.first = first;
@@ -152,7 +163,20 @@ public final class WaitingReads {
         Catalog heard = call.backend().ledger().latest();
         Catalog before = heard != null ? heard : call.catalog();
         long readable = call.visibleStores();
-        Answer answer = read.run(call, conditions);
+        Answer answer;
+        try {
+          answer = read.run(call, conditions);
+        } catch (HindsightException failure) {
+          if (!wasWoken || isLast || !mayTryLater(failure)) {
+            throw failure;
+          }
+          call.failed(failure);
+          forgetParsed.run();
+          long pauseNanos = PAUSE_NANOS << Math.min(refusals++, MOST_DOUBLINGS);
+          return Optional.of(
+              new Waiter(first, null, read::isSameAt, readable, pauseNanos, endNanos));
+        }
+        refusals = 0;
         if (isLast || !answer.isUnchanged()) {
           answer.finish();
           return Optional.empty();
@@ -162,8 +186,20 @@ public final class WaitingReads {
                 answer.watch(), () -> widely(call, answer.query(), before));
         answer.discard();
         forgetParsed.run();
-        return Optional.of(new Waiter(first, watch, read::isSameAt, readable, wasWoken, endNanos));
+        return Optional.of(
+            new Waiter(
+                first, watch, read::isSameAt, readable, wasWoken ? PAUSE_NANOS : 0, endNanos));
       }
+    }
+
+    /**
+     * Its client has time, and would only send it again. A run that was stopped is answered
+     * already.
+     */
+    private boolean mayTryLater(HindsightException failure) {
+      return failure.code() == ErrorCode.OVERLOADED
+          && !exchange.isInterrupted()
+          && !exchange.response().isCommitted();
     }
 
     /** For an answer from a view or another gateway, or one that the cache has had no part in. */

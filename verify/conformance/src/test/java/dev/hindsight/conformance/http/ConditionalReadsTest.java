@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -116,6 +118,22 @@ class ConditionalReadsTest {
     assertEquals(
         head.startsWith("CONSTRUCT"),
         tagOf.apply(ranked.formatted(1)).equals(tagOf.apply(ranked.formatted(3))));
+  }
+
+  @Test
+  void aCachedAnswerHasTheTagOfOneThatIsNot() {
+    insert(
+        "a",
+        IntStream.range(0, 50)
+            .mapToObj(n -> "<urn:s> <urn:p> " + n)
+            .collect(Collectors.joining(" . ")));
+    SmallCluster.await(() -> "cache".equals(one.get(target(VALUES)).header("Hindsight-Served")));
+    for (String format : List.of("json", "csv", "spreadsheet", "json")) {
+      for (String query : List.of(VALUES, VALUES, VALUES.replace("?o", "?other"))) {
+        String target = target(query) + "&format=" + format;
+        assertEquals(tag(target + "&cache=off"), tag(target));
+      }
+    }
   }
 
   @Test
