@@ -423,6 +423,7 @@ public final class Exchange {
   public void rest() {
     connection.timer.clear();
     deadline = null;
+    refusedBy = null;
     review = () -> null;
     response.whenStalled(Runnable::run);
     answerRoom.free();
