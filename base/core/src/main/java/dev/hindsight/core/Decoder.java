@@ -94,6 +94,13 @@ public final class Decoder {
     return into.set(array, position - length, length);
   }
 
+  /** Points the slice at all that is left, without copying it. */
+  public Slice rest(Slice into) {
+    into.set(array, position, end - position);
+    position = end;
+    return into;
+  }
+
   public byte[] bytes() {
     int length = count();
     position += length;

@@ -133,7 +133,7 @@ public record Batch(int[][] columns, int size) {
     return size == 0 || sink.accept(this);
   }
 
-  static int[] gather(int[] column, int[] rows, int count) {
+  public static int[] gather(int[] column, int[] rows, int count) {
     int[] values = new int[count];
     for (int i = 0; i < count; i++) {
       values[i] = column[rows[i]];

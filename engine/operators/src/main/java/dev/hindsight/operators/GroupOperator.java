@@ -202,6 +202,11 @@ final class GroupOperator implements Operator {
       for (Accumulator accumulator : accumulators) {
         bytes += accumulator.bytesUsed();
       }
+      // A table that has just grown fourfold may be past the limit, and must still get to spill.
+      if (spills && run.passesLimit(bytes - reservedBytes)) {
+        giveUpIds();
+        return;
+      }
       run.reserve(bytes - reservedBytes);
       reservedBytes = bytes;
       if (!shrinks || (spills && run.shouldSpill(bytes))) {

@@ -13,7 +13,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link TermValues} of each dictionary, for as long as that is in use and memory allows. */
+/**
+ * The {@link TermValues} and {@link TermCodes} of each dictionary, for as long as that is in use
+ * and memory allows.
+ */
 final class KeptValues implements MemoryAccount.Cache {
   static final KeptValues PROCESS = new KeptValues(MemoryAccount.PROCESS);
 
@@ -45,6 +48,14 @@ final class KeptValues implements MemoryAccount.Cache {
 
   /** The terms are those of any view with this dictionary. */
   TermValues of(SortedTerms dictionary, Terms terms) {
+    return kept(dictionary, terms).values;
+  }
+
+  TermCodes codesOf(SortedTerms dictionary, Terms terms) {
+    return kept(dictionary, terms).codes;
+  }
+
+  private Kept kept(SortedTerms dictionary, Terms terms) {
     if (full && Time.nanos() - shedNanos > LEAST_LIFE_NANOS) {
       shed(bytes());
     }
@@ -53,7 +64,7 @@ final class KeptValues implements MemoryAccount.Cache {
       kept = byDictionary.get(dictionary, _ -> new Kept(dictionary, terms));
       latest = kept;
     }
-    return kept.values;
+    return kept;
   }
 
   @Override
@@ -78,6 +89,7 @@ final class KeptValues implements MemoryAccount.Cache {
 
   private final class Kept {
     final TermValues values;
+    final TermCodes codes;
 
     private final WeakReference<SortedTerms> dictionary;
     private long ownBytes;
@@ -86,6 +98,7 @@ final class KeptValues implements MemoryAccount.Cache {
     Kept(SortedTerms of, Terms terms) {
       dictionary = new WeakReference<>(of);
       values = new TermValues(terms, this::mayGrow);
+      codes = new TermCodes(of.count(), this::mayGrow);
     }
 
     private boolean mayGrow(long more) {

@@ -4,6 +4,8 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -40,8 +42,7 @@ public final class KeyFilter {
       throw Decoder.malformed("a key filter's size");
     }
     KeyFilter filter = new KeyFilter(bytes.length / Long.BYTES);
-    Decoder in = new Decoder(bytes);
-    Arrays.setAll(filter.words, _ -> in.fixed());
+    ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(filter.words);
     return filter;
   }
 

@@ -4,7 +4,7 @@ import dev.hindsight.algebra.Operand;
 
 /** Keeps the rows whose term a {@link KeyFilter} may hold, or those whose term it surely lacks. */
 public final class MembershipOperator implements Operator {
-  private static final int EFFORT_PER_ROW = 2;
+  private static final int AT_A_TIME = 512;
 
   private final Plan.Membership plan;
 
@@ -31,22 +31,18 @@ public final class MembershipOperator implements Operator {
     if (!(term instanceof Operand.Variable(int slot))) {
       return filter.mayHold(run.hash(run.constant(term))) == members ? input : input.range(0, 0);
     }
-    int[][] column = input.columns(new int[] {slot});
-    int[] ids = column[0];
+    int[] ids = input.columns(new int[] {slot})[0];
     int[] kept = new int[input.size()];
+    long[] hashes = new long[Math.min(AT_A_TIME, kept.length)];
     int count = 0;
-    boolean passes = false;
-    for (int row = 0; row < kept.length; row++) {
-      if (row % ShardRun.WARMED == 0) {
-        int end = Math.min(kept.length, row + ShardRun.WARMED);
-        run.willRead(column, row, end);
-        run.spend((long) EFFORT_PER_ROW * (end - row));
+    for (int from = 0; from < kept.length; from += AT_A_TIME) {
+      int size = Math.min(AT_A_TIME, kept.length - from);
+      run.hashes(ids, from, size, hashes);
+      for (int at = 0; at < size; at++) {
+        kept[count] = from + at;
+        count += filter.mayHold(hashes[at]) == members ? 1 : 0;
       }
-      if (row == 0 || ids[row] != ids[row - 1]) {
-        passes = filter.mayHold(run.hash(ids[row])) == members;
-      }
-      kept[count] = row;
-      count += passes ? 1 : 0;
+      run.spend(size);
     }
     return input.keep(kept, count);
   }

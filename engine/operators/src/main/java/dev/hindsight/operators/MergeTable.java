@@ -13,9 +13,16 @@ import java.util.stream.IntStream;
 final class MergeTable {
   private static final int ROWS_PER_STEP = 1024;
 
+  /** Rows go on to stores in few and large batches, since those merge each batch's by itself. */
+  private static final int GROWTH_FOR_STORES = 8;
+
+  /** Each store's rows come in turn, so repeats come late. They are awaited while that is cheap. */
+  private static final int MOST_HASHED_ON_TRUST = 1 << 15;
+
   private final Passage passage;
   private final Run run;
   private final Plan.Merging merging;
+  private final boolean asksStores;
   private final Payoff payoff = new Payoff();
 
   /** The latest way on. All begin with the same members placed. */
@@ -37,6 +44,7 @@ final class MergeTable {
     this.passage = passage;
     this.step = step;
     run = passage.run;
+    asksStores = passage.members.isFixed && run.asksStores();
     merging = passage.members.merging();
   }
 
@@ -62,7 +70,10 @@ final class MergeTable {
       return flush();
     }
     // Full batches are quicker, but a reader that soon has enough must not wait long for its rows.
-    boolean isDue = tuples.size() - passed >= run.batchRows() || rowsSeen >= 2 * rowsSeenAtLastPass;
+    boolean isDue =
+        asksStores
+            ? rowsSeen >= GROWTH_FOR_STORES * rowsSeenAtLastPass
+            : tuples.size() - passed >= run.batchRows() || rowsSeen >= 2 * rowsSeenAtLastPass;
     return !isDue || passOnEarlier();
   }
 
@@ -131,11 +142,13 @@ final class MergeTable {
       int to = Math.min(numbers.length, done + ROWS_PER_STEP);
       int before = tuples.size();
       tuples.addAll(columns, done, to, numbers);
-      payoff.found(
-          to - done - (tuples.size() - before),
-          to - done,
-          requireNonNull(step.factoring()).worth(),
-          tuples.hashed());
+      if (!asksStores || tuples.hashed() > MOST_HASHED_ON_TRUST) {
+        payoff.found(
+            to - done - (tuples.size() - before),
+            to - done,
+            requireNonNull(step.factoring()).worth(),
+            tuples.hashed());
+      }
       done = to;
     } while (done < numbers.length && payoff.skip(numbers.length - done) == 0);
     if (merging.counted()) {
@@ -163,8 +176,9 @@ final class MergeTable {
   }
 
   private boolean pass(TupleSet held, long[] theirCounts, int first) {
-    for (int from = first; from < held.size(); from += run.batchRows()) {
-      int to = Math.min(held.size(), from + run.batchRows());
+    int most = run.batchRows() * (asksStores ? GROWTH_FOR_STORES : 1);
+    for (int from = first; from < held.size(); from += most) {
+      int to = Math.min(held.size(), from + most);
       int[][] columns = new int[width][];
       for (int i = 0; i < slots.length; i++) {
         columns[slots[i]] = Arrays.copyOfRange(held.column(i), from, to);

@@ -4,7 +4,7 @@ package dev.hindsight.operators;
  * Whether a search for repeated rows pays. While it does not, ever more rows go unsearched between
  * two tries, so it costs a small share of the work, and misses few more rows than it has seen.
  */
-final class Payoff {
+public final class Payoff {
   /** What hashing a row costs, in index look-ups. */
   private static final double SEARCH_COST = 0.5;
 
@@ -19,7 +19,7 @@ final class Payoff {
   private long skipping;
 
   /** How many of the next so many rows are to go unsearched. */
-  int skip(int rows) {
+  public int skip(int rows) {
     int skipped = (int) Math.min(rows, skipping);
     skipping -= skipped;
     return skipped;
@@ -29,7 +29,7 @@ final class Payoff {
    * Hears of the repeats among some rows, each of which saves so many look-ups, in a table that has
    * hashed so many.
    */
-  void found(int repeats, int rows, double worth, int hashed) {
+  public void found(int repeats, int rows, double worth, int hashed) {
     double searchCost = hashed > MOST_CACHED ? FAR_SEARCH_COST : SEARCH_COST;
     searched += rows;
     skipping = repeats * worth < rows * searchCost ? SKIPPED_PER_SEARCHED * searched : 0;

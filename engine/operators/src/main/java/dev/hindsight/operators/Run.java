@@ -175,6 +175,11 @@ public abstract class Run implements Scope {
     locals.remove(key);
   }
 
+  /** Whether some steps of its plan send their rows to stores. */
+  protected boolean asksStores() {
+    return false;
+  }
+
   /** The memory past which sorts, groups and DISTINCT move to disk, in a run that has one. */
   protected long spillBytes() {
     return Long.MAX_VALUE;
@@ -223,6 +228,11 @@ public abstract class Run implements Scope {
   /** Whether memory is short, and an operator that holds this much would help by spilling. */
   final boolean shouldSpill(long ownBytes) {
     return bytesHeld() > spillBytes() && ownBytes > spillBytes() / CHUNKS_PER_SPILL;
+  }
+
+  /** Whether so much more would take it past its own limit. */
+  final boolean passesLimit(long moreBytes) {
+    return bytesInMemory() + moreBytes > memoryLimitBytes;
   }
 
   /** Whether there is room to keep, and to double, a table that only saves work. */

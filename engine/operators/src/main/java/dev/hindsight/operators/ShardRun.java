@@ -59,6 +59,10 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   /** Terms that the shard lacks. Their ids here are negative. */
   private @Nullable TermTable strangers;
 
+  /** Those of such terms that are in a series, if the run {@linkplain #keepSeries keeps any}. */
+  private @Nullable SeriesTable series;
+
+  private @Nullable TermCodes codes;
   private @Nullable TemporaryFile movedText;
 
   /** The largest array of text that has moved. It stays booked, since a slice may point at it. */
@@ -163,6 +167,10 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   }
 
   private int internStranger(long hash, byte[] array, int offset, int length) {
+    int member = series == null ? UNBOUND : series.intern(array, offset, length);
+    if (member != UNBOUND) {
+      return member;
+    }
     if (strangers == null) {
       strangers = TermTable.SPARES.borrow();
     }
@@ -170,6 +178,50 @@ public abstract class ShardRun extends Run implements TermValues.Source {
       checkRoomToGrow(strangers, 1, length);
     }
     return -strangers.intern(hash, array, offset, length);
+  }
+
+  /** For a run that is about to get many terms from other nodes, and has interned none yet. */
+  protected final void keepSeries() {
+    series = series == null && strangers == null ? new SeriesTable() : series;
+  }
+
+  /**
+   * The id of a series' first term, if each member's is that plus its number. Otherwise unbound.
+   */
+  final int internSeries(Slice first) {
+    return series == null || !view.isEmpty()
+        ? UNBOUND
+        : series.intern(first.array(), first.offset(), first.length());
+  }
+
+  final TermCodes codes() {
+    if (codes == null) {
+      codes =
+          sortedIds() == 0 ? TermCodes.NONE : KeptValues.PROCESS.codesOf(view.sortedTerms(), this);
+    }
+    return codes;
+  }
+
+  /** Writes the {@linkplain Series codes} of so many ids from one on, or 0 where none is known. */
+  final void codes(int[] ids, int from, int count, int[] into) {
+    TermCodes kept = codes();
+    for (int at = 0; at < count; at++) {
+      int id = ids[from + at];
+      into[at] =
+          SeriesTable.owns(id)
+              ? (TermCodes.MOST_SERIES << Series.NUMBER_BITS) + SeriesTable.codeOf(id)
+              : kept.code(id);
+    }
+  }
+
+  /** Reads any member of an id's series, which has that index in the id's code. */
+  final void readAnyOfSeries(int id, int index, Slice into) {
+    Term first = id > 0 ? codes().first(index) : null;
+    if (first != null) {
+      into.set(first);
+    } else {
+      read(id, into);
+    }
   }
 
   private void checkRoomToGrow(TermTable table, int terms, int bytes) {
@@ -249,6 +301,8 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   public final void read(int id, Slice into) {
     if (id > 0) {
       view.read(id, into);
+    } else if (SeriesTable.owns(id)) {
+      requireNonNull(series).read(id, into);
     } else {
       requireNonNull(strangers).read(-id, into);
     }
@@ -272,15 +326,49 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   /** A term's {@link Term#hash}, or {@link Region#ANY} for none. */
   public final long hash(int id) {
-    if (id <= 0) {
+    if (id <= 0 && !SeriesTable.owns(id)) {
       return id == UNBOUND ? Region.ANY : requireNonNull(strangers).hash(-id);
     }
-    view.read(id, scratch);
+    read(id, scratch);
     return scratch.hash();
+  }
+
+  /** A term's {@link Term#namespace}. */
+  public final int namespace(int id) {
+    if (SeriesTable.owns(id)) {
+      return requireNonNull(series).namespace(id);
+    }
+    readAnyOfSeries(id, codes().code(id) >>> Series.NUMBER_BITS, scratch);
+    return scratch.namespace();
+  }
+
+  /** Writes the {@link #hash} of so many ids from one on. Those of the view's terms are kept. */
+  public final void hashes(int[] ids, int from, int count, long[] into) {
+    TermCodes kept = codes();
+    for (int at = 0; at < count; at++) {
+      into[at] = kept.hash(ids[from + at]);
+    }
+    int warmedTo = view.isEmpty() ? count : 0;
+    for (int at = 0; at < count; at++) {
+      int id = ids[from + at];
+      if (into[at] == 0 && at > 0 && id == ids[from + at - 1]) {
+        into[at] = into[at - 1];
+      } else if (into[at] == 0) {
+        if (at >= warmedTo) {
+          warmedTo = Math.min(count, at + WARMED);
+          willRead(new int[][] {ids}, from + at, from + warmedTo);
+        }
+        into[at] = hash(id);
+        kept.noteHash(id, into[at]);
+      }
+    }
   }
 
   /** Forgets the terms that the view lacks. Their ids will be given out again. */
   protected final void forgetStrangers() {
+    if (series != null) {
+      series.clear();
+    }
     if (strangers != null) {
       strangers.truncate(0);
       dropMovedText();
@@ -321,6 +409,10 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   /** For the end of the run. */
   protected final void releaseStrangers() {
+    if (series != null) {
+      series.release();
+      series = null;
+    }
     if (strangers != null) {
       TermTable.SPARES.giveBack(strangers);
       strangers = null;
@@ -330,7 +422,8 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   @Override
   protected final long termBytes() {
-    return strangers == null ? 0 : strangers.bytesUsed() + termBytesOnDisk();
+    return (strangers == null ? 0 : strangers.bytesUsed() + termBytesOnDisk())
+        + (series == null ? 0 : series.bytesUsed());
   }
 
   @Override

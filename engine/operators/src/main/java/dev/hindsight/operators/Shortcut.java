@@ -29,6 +29,12 @@ public enum Shortcut {
   /** A join sampled where a path leads, to choose its order. */
   SAMPLED_PATH,
 
+  /** One side of a cross product was fetched from the stores once, and hashed. */
+  SIDE_JOIN_ACROSS_STORES,
+
+  /** Stores merged the rows of keys that nothing reads afterwards. */
+  MERGED_KEYS,
+
   /** A star went whole to each of several stores, for the subjects that one alone has. */
   WHOLE_STAR,
 

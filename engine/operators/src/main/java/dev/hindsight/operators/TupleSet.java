@@ -225,6 +225,11 @@ public final class TupleSet {
     return size;
   }
 
+  /** Its tuples so far, with a column for each place. */
+  public Batch rows() {
+    return new Batch(columns.clone(), size);
+  }
+
   /** One place of every tuple. The array may be replaced when a tuple is added. */
   public int[] column(int index) {
     return columns[index];

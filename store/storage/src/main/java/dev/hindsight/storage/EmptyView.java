@@ -15,6 +15,11 @@ final class EmptyView implements ShardView {
   }
 
   @Override
+  public boolean isEmpty() {
+    return true;
+  }
+
+  @Override
   public SortedTerms sortedTerms() {
     return SortedTerms.NONE;
   }

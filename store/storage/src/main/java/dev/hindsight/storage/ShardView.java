@@ -42,6 +42,11 @@ public interface ShardView extends AutoCloseable {
     return -1;
   }
 
+  /** Whether it is known to have no term at all. */
+  default boolean isEmpty() {
+    return false;
+  }
+
   /** The terms whose ids most views of a shard agree on. */
   SortedTerms sortedTerms();
 

@@ -15,6 +15,9 @@ import java.util.Arrays;
  * @param distinct whether repeated solutions may be left out
  * @param expectedBytes the memory that it is known to need, or 0. A replica with less refuses it
  *     before reading anything.
+ * @param inColumns whether its keys and rows travel as columns, which needs cluster level 3
+ * @param numbers slots whose plain numbers come in columns before the keys. If there are any, the
+ *     first is the last slot, and keys that share a number are answered as one.
  */
 public record Fragment(
     Plan plan,
@@ -24,7 +27,9 @@ public record Fragment(
     int[] keys,
     int[] outputs,
     boolean distinct,
-    long expectedBytes) {
+    long expectedBytes,
+    boolean inColumns,
+    int[] numbers) {
   static final int MAX_NUMBER = 1 << 20;
 
   public Fragment(
@@ -35,7 +40,12 @@ public record Fragment(
       int[] keys,
       int[] outputs,
       boolean distinct) {
-    this(plan, slots, items, parameters, keys, outputs, distinct, 0);
+    this(plan, slots, items, parameters, keys, outputs, distinct, 0, false, new int[0]);
+  }
+
+  public Fragment withColumns() {
+    return new Fragment(
+        plan, slots, items, parameters, keys, outputs, distinct, expectedBytes, true, numbers);
   }
 
   /**
@@ -44,7 +54,9 @@ public record Fragment(
   public byte[] toBytes() {
     Encoder body = PlanCodec.write(new Encoder(), plan);
     body.number(slots).ints(items).ints(parameters).ints(keys).ints(outputs).bool(distinct);
-    if (expectedBytes > 0) {
+    if (inColumns) {
+      body.number(expectedBytes).bool(true).ints(numbers);
+    } else if (expectedBytes > 0) {
       body.number(expectedBytes);
     }
     var hash = com.dynatrace.hash4j.hashing.Hashing.xxh3_128().hashBytesTo128Bits(body.toBytes());
@@ -65,7 +77,9 @@ public record Fragment(
             in.ints(),
             in.ints(),
             in.bool(),
-            in.hasMore() ? in.number() : 0);
+            in.hasMore() ? in.number() : 0,
+            in.hasMore() && in.bool(),
+            in.hasMore() ? in.ints() : new int[0]);
     if (Arrays.stream(fragment.parameters).anyMatch(index -> index < 0 || index >= MAX_NUMBER)) {
       throw Decoder.malformed("a parameter's number");
     }

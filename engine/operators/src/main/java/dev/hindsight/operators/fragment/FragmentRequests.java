@@ -11,7 +11,8 @@ import java.util.function.IntFunction;
  *
  * <pre>
  * OPEN   header, fragment, dataset,
- *        the fragment's parameters, key count, keys (a term or no bytes for each key slot)
+ *        the fragment's parameters, key count, keys (as columns if the fragment says so, and
+ *        else a term or no bytes for each key slot)
  * NEXT   cursor, rows wanted
  * CLOSE  cursor
  * </pre>

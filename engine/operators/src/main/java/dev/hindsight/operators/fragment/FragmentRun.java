@@ -12,17 +12,21 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Time;
 import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.ColumnReader;
+import dev.hindsight.operators.ColumnWriter;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.JoinTable;
 import dev.hindsight.operators.Operator;
+import dev.hindsight.operators.Payoff;
+import dev.hindsight.operators.RowsWriter;
 import dev.hindsight.operators.ShardRun;
-import dev.hindsight.operators.TupleSet;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One fragment at work in a shard. It writes {@link Page}s, and waits between them. */
@@ -31,12 +35,13 @@ final class FragmentRun extends ShardRun {
   private static final long MEMORY_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 4;
   private static final int PAGE_BYTES = 1 << 20;
   private static final int MAX_DEDUPLICATED_ROWS = 1 << 16;
+  private static final int LEAST_JUDGED_ROWS = 1024;
+
+  /** What sending a row and joining it at the gateway costs, in index look-ups. */
+  private static final double SENT_ROW_WORTH = 5;
 
   /** About what a fragment holds between pages besides its tables: its stack and its batches. */
   private static final int WAITING_BYTES = 32 << 10;
-
-  /** A larger buffer is not kept between pages. */
-  private static final int MAX_KEPT_BYTES = 64 << 10;
 
   /** A page leaves after this long, even if empty, so that silence always means a stall. */
   private static final long PAGE_NANOS = 5_000_000;
@@ -78,14 +83,15 @@ final class FragmentRun extends ShardRun {
   private final Deadline deadline;
   private final Path scratch;
   private final @Nullable Footprint footprint;
-  private Encoder body = Encoder.SPARES.borrow();
-  private Slice slice = new Slice();
-  private TupleSet sentTerms = new TupleSet(1);
-  private @Nullable TupleSet sentRows;
+  private final Payoff payoff = new Payoff();
+  private RowsWriter body;
+  private @Nullable SentRows sentRows;
   private Demand demand;
-  private int rows;
-  private long longTermBytes;
   private long expectedPageBytes;
+
+  /** Whether all rows have the number 0. */
+  private boolean isOneGroup;
+
   private boolean hasWaited;
   private boolean hasWritten;
   private final long startNanos = Time.nanos();
@@ -130,6 +136,13 @@ final class FragmentRun extends ShardRun {
     this.entry = entry;
     this.scratch = scratch;
     demand = first;
+    body = newBody();
+  }
+
+  private RowsWriter newBody() {
+    return fragment.inColumns()
+        ? new ColumnWriter(this, 1, fragment.outputs().length + 1)
+        : new CellWriter(this);
   }
 
   /** Runs to the end, or until the gateway loses interest. */
@@ -141,7 +154,6 @@ final class FragmentRun extends ShardRun {
         operator.run(this, input, this::write);
       }
       byte[] page = takePage(0);
-      Encoder.SPARES.giveBack(body);
       releaseStrangers();
       releaseMemory();
       demand.answer(page);
@@ -155,13 +167,9 @@ final class FragmentRun extends ShardRun {
   @Override
   protected long overheadBytes() {
     return super.overheadBytes()
-        + Math.max(expectedPageBytes, pageBytes())
-        + (sentRows == null ? 0 : JoinTable.bytes(fragment.outputs().length + 1, sentRows.size()))
+        + Math.max(expectedPageBytes, body.bytesHeld())
+        + (sentRows == null ? 0 : JoinTable.bytes(fragment.outputs().length + 2, sentRows.words()))
         + (hasWaited ? WAITING_BYTES : 0);
-  }
-
-  private long pageBytes() {
-    return body.array().length + longTermBytes + slice.ownBytes();
   }
 
   /**
@@ -224,7 +232,7 @@ final class FragmentRun extends ShardRun {
   @Override
   protected void dropIds() {
     sentRows = null;
-    if (rows > 0) {
+    if (body.rows() > 0) {
       turnPage();
     }
   }
@@ -236,24 +244,53 @@ final class FragmentRun extends ShardRun {
     for (int slot : keys) {
       columns[slot] = new int[count];
     }
-    Decoder ahead = in.copy();
-    for (int row = 0; row < count; row++) {
-      if (row % WARMED == 0) {
-        warmFinds(ahead, Math.min(WARMED, count - row) * keys.length);
-      }
-      for (int slot : keys) {
-        in.slice(slice);
-        columns[slot][row] =
-            slice.length() == 0 ? UNBOUND : intern(slice.array(), slice.offset(), slice.length());
-      }
+    isOneGroup = count == 1 && fragment.numbers().length == 0;
+    if (!fragment.inColumns()) {
+      readCells(in, new Batch(columns, count).columns(keys), count);
+    } else if (keys.length > 0) {
+      readColumns(in, columns, count);
     }
-    int[] numbers = new int[count];
-    Arrays.setAll(numbers, row -> row);
-    columns[fragment.slots() - 1] = numbers;
+    if (columns[fragment.slots() - 1] == null) {
+      columns[fragment.slots() - 1] = IntStream.range(0, count).toArray();
+    }
     return new Batch(columns, count);
   }
 
-  private void warmFinds(Decoder terms, int count) {
+  private void readColumns(Decoder in, int[][] columns, int count) {
+    int[] numbers = fragment.numbers();
+    ColumnReader reader = new ColumnReader(in, count, numbers.length + fragment.keys().length);
+    for (int i = 0; i < numbers.length; i++) {
+      int[] column = new int[count];
+      reader.cells(i, column, 0);
+      // A count's column is missing where all rows count once.
+      if (i == 0 || Arrays.stream(column).anyMatch(number -> number != 0)) {
+        columns[numbers[i]] = column;
+      }
+      isOneGroup |= i == 0 && Arrays.stream(column).allMatch(number -> number == 0);
+    }
+    int[][] sent = new int[numbers.length + fragment.keys().length][];
+    for (int i = 0; i < fragment.keys().length; i++) {
+      sent[numbers.length + i] = columns[fragment.keys()[i]];
+    }
+    reader.read(this, numbers.length, sent, 0);
+  }
+
+  private void readCells(Decoder in, int[][] columns, int count) {
+    Decoder ahead = in.copy();
+    Slice slice = new Slice();
+    for (int row = 0; row < count; row++) {
+      if (row % WARMED == 0) {
+        warmFinds(ahead, Math.min(WARMED, count - row) * columns.length, slice);
+      }
+      for (int[] column : columns) {
+        in.slice(slice);
+        column[row] =
+            slice.length() == 0 ? UNBOUND : intern(slice.array(), slice.offset(), slice.length());
+      }
+    }
+  }
+
+  private void warmFinds(Decoder terms, int count, Slice slice) {
     if (count >= MIN_WARMED) {
       long[] hashes = new long[count];
       for (int i = 0; i < count; i++) {
@@ -270,60 +307,40 @@ final class FragmentRun extends ShardRun {
     // A plan with no keys may group or sort, which drops the number of its one input row.
     columns[0] =
         fragment.keys().length == 0 ? new int[batch.size()] : batch.columns()[fragment.slots() - 1];
-    int[][] cell = new int[1][];
     hasWritten = true;
-    sentTerms.expect(batch.size() * outputs.length);
-    for (int row = 0; row < batch.size(); row++) {
-      if (row % WARMED == 0) {
-        willRead(batch, outputs, row);
-      }
-      if (fragment.distinct() && isRepeat(columns, row)) {
-        continue;
-      }
-      if (rows >= demand.rows || body.size() >= PAGE_BYTES) {
+    Batch rows = new Batch(columns, batch.size());
+    rows = fragment.distinct() ? withoutRepeats(rows) : rows;
+    for (int row = 0; row < rows.size(); ) {
+      if (body.rows() >= demand.rows) {
         turnPage();
       }
-      body.number(columns[0][row]);
-      for (int i = 1; i < columns.length; i++) {
-        cell[0] = columns[i];
-        writeCell(cell, row);
-      }
-      rows++;
+      int from = row;
+      int end = (int) Math.min(rows.size(), (long) from + demand.rows - body.rows());
+      row = body.add(rows.columns(), from, end, PAGE_BYTES);
       // A long page leaves before the fragment gives way, so that few exist at once.
-      if (longTermBytes >= 2L * PAGE_BYTES) {
+      if (body.bytes() >= PAGE_BYTES) {
         turnPage();
       }
-      spend(4L * outputs.length);
+      spend((long) (row - from) * columns.length);
     }
     return true;
   }
 
-  private boolean isRepeat(int[][] columns, int row) {
-    if (sentRows == null || sentRows.size() == MAX_DEDUPLICATED_ROWS) {
-      sentRows = new TupleSet(columns.length).expect(columns[0].length);
+  /** Repeats do no harm, so they are searched for only while that pays. */
+  private Batch withoutRepeats(Batch rows) {
+    if (payoff.skip(rows.size()) == rows.size()) {
+      return rows;
     }
-    return !sentRows.addIfNew(columns, row);
-  }
-
-  private void writeCell(int[][] column, int row) {
-    int id = column[0][row];
-    if (id == UNBOUND) {
-      body.number(Page.UNBOUND);
-      return;
+    if (sentRows == null || sentRows.words() >= MAX_DEDUPLICATED_ROWS) {
+      sentRows = new SentRows(isOneGroup ? 1 : 0, rows.columns().length);
     }
-    int fresh = sentTerms.size();
-    int number = sentTerms.add(column, row);
-    if (number == fresh) {
-      read(id, slice);
-      if (slice.length() > MAX_KEPT_BYTES) {
-        // The page's buffer is copied into the reply, and that into the connection's.
-        longTermBytes += 2L * slice.length();
-        reserve(0);
-      }
-      body.number(Page.NEW_TERM).slice(slice);
-    } else {
-      body.number((long) Page.FIRST_REFERENCE + number);
+    int before = sentRows.words();
+    Batch fresh = sentRows.addNew(rows);
+    if (rows.size() >= LEAST_JUDGED_ROWS) {
+      // While rows fall into words that it has, the search is cheap, and repeats are soon to come.
+      payoff.found(rows.size() - (sentRows.words() - before), rows.size(), SENT_ROW_WORTH, before);
     }
+    return fresh;
   }
 
   /**
@@ -331,7 +348,7 @@ final class FragmentRun extends ShardRun {
    * for room for another, and meanwhile answers with empty ones.
    */
   private void turnPage() {
-    long lastPageBytes = pageBytes();
+    long lastPageBytes = body.bytesHeld();
     sendPage();
     while (lastPageBytes > PAGE_BYTES && !setsAside(lastPageBytes)) {
       deadline.check();
@@ -354,12 +371,7 @@ final class FragmentRun extends ShardRun {
     CompletableFuture<Demand> next = new CompletableFuture<>();
     long cursor = cursors.park(next, deadline);
     demand.answer(takePage(cursor));
-    sentTerms = new TupleSet(1);
-    body = body.array().length > MAX_KEPT_BYTES ? new Encoder(4096) : body;
-    slice = slice.ownBytes() > MAX_KEPT_BYTES ? new Slice() : slice;
-    body.clear();
-    rows = 0;
-    longTermBytes = 0;
+    body = newBody();
     expectedPageBytes = 0;
     // It has only shrunk, so this cannot fail.
     reserve(0);
@@ -370,7 +382,7 @@ final class FragmentRun extends ShardRun {
 
   private byte[] takePage(long cursor) {
     long micros = Fiber.usedNanos() / 1000;
-    Encoder out = new Encoder(64).fixed(cursor).number(rows);
+    Encoder out = new Encoder(64).fixed(cursor).number(body.rows());
     out.number(probes() - reportedProbes)
         .number(entries() - reportedEntries)
         .number(rowsPassed() - reportedPassed)
@@ -388,10 +400,13 @@ final class FragmentRun extends ShardRun {
         rowsOut()[item] = 0;
       }
     }
-    out.number(0).bool(footprint != null && cursor == 0);
-    if (footprint != null && cursor == 0) {
+    boolean hasFootprint = footprint != null && cursor == 0;
+    out.number(0)
+        .number(
+            (hasFootprint ? Page.HAS_FOOTPRINT : 0) | (fragment.inColumns() ? Page.IN_COLUMNS : 0));
+    if (footprint != null && hasFootprint) {
       footprint.write(out);
     }
-    return out.followedBy(body);
+    return body.after(out);
   }
 }

@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hasher128;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Terms;
+import dev.hindsight.operators.ColumnReader;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.ShardRun;
 import dev.hindsight.wire.Fiber;
@@ -21,12 +22,18 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * cursor (0 after the last page), rows, probes, entries, rows passed, entries announced,
  * microseconds computed,
- * (item + 1, rows in, rows out)* 0, whether a footprint follows (only on the last page),
- * for each row: its key's number, and for each output 0 (unbound), 1 and a term, or 2 + the
- * number of a term that came earlier in the page
+ * (item + 1, rows in, rows out)* 0, flags, a footprint if they say so (only on the last page),
+ * the rows
  * </pre>
+ *
+ * A row has its key's number, and the outputs. From cluster level 3 the rows are in columns, as a
+ * {@link ColumnReader} reads them. Below that they come in turn, with for each output 0 (unbound),
+ * 1 and a term, or 2 + the number of a term that came earlier in the page.
  */
 public final class Page {
+  static final int HAS_FOOTPRINT = 1;
+  static final int IN_COLUMNS = 2;
+
   static final int UNBOUND = 0;
   static final int NEW_TERM = 1;
   static final int FIRST_REFERENCE = 2;
@@ -115,21 +122,44 @@ public final class Page {
     for (int item; (item = in.below(run.rowsIn().length + 1)) != 0; ) {
       run.count(item - 1, in.number(), in.number());
     }
-    if (in.bool()) {
-      (footprint == null ? new Footprint() : footprint).read(in);
+    int[][] all = dropped == null ? columns : new int[columns.length][rows];
+    int first = dropped == null ? from : 0;
+    if (readFlags(in, footprint)) {
+      readColumns(run, keys, keyCount, all, first);
+    } else {
+      readRows(run, keys, keyCount, all, first);
     }
     if (dropped == null) {
-      readRows(run, keys, keyCount, columns, from);
       return;
     }
-    int[][] all = new int[columns.length][rows];
-    readRows(run, keys, keyCount, all, 0);
     int to = from;
     for (int row = dropped.nextClearBit(0); row < rows; row = dropped.nextClearBit(row + 1), to++) {
       for (int i = 0; i < columns.length; i++) {
         columns[i][to] = all[i][row];
       }
     }
+  }
+
+  /** Reads the flags and any footprint, and says whether the rows are in columns. */
+  private static boolean readFlags(Decoder in, @Nullable Footprint footprint) {
+    int flags = in.below((HAS_FOOTPRINT | IN_COLUMNS) + 1);
+    if ((flags & HAS_FOOTPRINT) != 0) {
+      (footprint == null ? new Footprint() : footprint).read(in);
+    }
+    return (flags & IN_COLUMNS) != 0;
+  }
+
+  private void readColumns(ShardRun run, int[] keys, int keyCount, int[][] columns, int from) {
+    ColumnReader reader = new ColumnReader(in, rows, columns.length);
+    int[] numbers = columns[0];
+    reader.cells(0, numbers, from);
+    for (int row = from; row < from + rows; row++) {
+      if (numbers[row] < 0 || numbers[row] >= keyCount) {
+        throw Decoder.malformed("a row's key");
+      }
+      numbers[row] = keys[numbers[row]];
+    }
+    reader.read(run, 1, columns, from);
   }
 
   /** The page as it arrived, however much of this one has been read. */
@@ -149,9 +179,12 @@ public final class Page {
       ahead.number();
       ahead.number();
     }
-    if (ahead.bool()) {
-      new Footprint().read(ahead);
-    }
+    return readFlags(ahead, null)
+        ? new ColumnReader(ahead, rows, outputs + 1).fingerprints(hasher)
+        : fingerprintsOfCells(ahead, hasher, outputs);
+  }
+
+  private long[] fingerprintsOfCells(Decoder ahead, Hasher128 hasher, int outputs) {
     long[] prints = new long[2 * rows];
     List<HashValue128> seen = new ArrayList<>();
     HashStream128 stream = hasher.hashStream();

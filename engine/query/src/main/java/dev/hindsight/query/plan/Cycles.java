@@ -20,7 +20,7 @@ record Cycles(
   private static final double LEAST_ROWS = 5;
 
   /** With a lower fan-out, a pattern stays in the fragment before it, where it may drop rows. */
-  private static final double MULTIPLYING = 1.5;
+  private static final double MULTIPLYING = 8;
 
   List<Part> cut(List<Choices.Move> moves, Bound entry) {
     List<Part> parts = new ArrayList<>();

@@ -5,6 +5,7 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.fragment.Fragment;
+import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -69,8 +70,22 @@ public interface Leaves {
    */
   Operator starBranch(long stores, @Nullable Operand key, boolean shared, Operator body);
 
-  /** One pattern, by whichever reads less: fetching lists, or having each row checked. */
-  Operator listsOrChecks(Dispatch lists, Dispatch checks);
+  /**
+   * One pattern, by whichever reads less: fetching one kind of lists, or having each row checked.
+   */
+  Operator listsOrChecks(List<Dispatch> lists, Dispatch checks);
+
+  /**
+   * What a join needs so that stores can merge the rows of different keys.
+   *
+   * @param unread the keys that nothing reads afterwards
+   * @param arrival takes the merged rows when they are back
+   * @param plain joins the batches whose keys are better answered one by one
+   * @param leastRows a smaller batch is one of those
+   */
+  record Merging(int[] unread, Operator arrival, Operator plain, int leastRows) {}
+
+  Operator merging(Dispatch dispatch, Merging merging);
 
   /**
    * Quads as an update in progress sees them.

@@ -17,6 +17,7 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -168,8 +169,11 @@ public final class PlanBuilder {
     return valueJoins(block)
         .gather(
             shipped == null && mode == Mode.FRAGMENTS && !block.isHuge()
-                ? new Cycles(this, block, sources, leaves, keySlot, choices.blindRows())
-                    .cut(moves, entry)
+                ? new Sides(this, block, sources, choices.blindRows())
+                    .cut(
+                        moves,
+                        entry,
+                        new Cycles(this, block, sources, leaves, keySlot, choices.blindRows())::cut)
                 : Part.cut(block, moves, entry, sources, shipped == null ? mode : null));
   }
 
@@ -339,30 +343,41 @@ public final class PlanBuilder {
       return stars.plan(block, part, site, demand, reduction);
     }
     asksStores = true;
-    CountedPages pages =
+    if (item.operation() instanceof Pattern && mode == Mode.FRAGMENTS && reduction == null) {
+      List<Choices.Method> lists = Checks.listMethods(block, part, choices.blindRows());
+      if (!lists.isEmpty()) {
+        Function<Choices.Method, Leaves.Dispatch> by =
+            method -> dispatch(block, part, method, site, demand, null, null, false);
+        return new Plan.External(
+            leaves.listsOrChecks(lists.stream().map(by).toList(), by.apply(Choices.Method.BIND)));
+      }
+    }
+    boolean mayMerge =
         mode == Mode.FRAGMENTS
-                && reduction == null
-                && first.method() == Choices.Method.BIND
-                && choices.merges(block.id())
-                && !overlaps(site, demand)
-            ? CountedPages.of(this, sources, block, part, demand, choices.blindRows())
-            : null;
+            && reduction == null
+            && first.method() == Choices.Method.BIND
+            && choices.merges(block.id())
+            && !overlaps(site, demand);
+    CountedPages pages =
+        mayMerge ? CountedPages.of(this, sources, block, part, demand, choices.blindRows()) : null;
     Leaves.Dispatch dispatch =
-        dispatch(block, part, first.method(), site, demand, reduction, pages);
-    if (item.operation() instanceof Pattern
-        && first.method() != Choices.Method.BIND
-        && mode == Mode.FRAGMENTS) {
-      return new Plan.External(
-          leaves.listsOrChecks(
-              dispatch, dispatch(block, part, Choices.Method.BIND, site, demand, null, null)));
-    }
+        dispatch(block, part, first.method(), site, demand, reduction, pages, false);
     Plan sent = new Plan.External(leaves.remote(dispatch));
-    if (pages != null) {
-      return pages.atGateway(sent);
+    if (reduction != null && overlaps(site, demand)) {
+      return new Plan.Distinct(sent, dispatch.fragment().outputs());
     }
-    return reduction != null && overlaps(site, demand)
-        ? new Plan.Distinct(sent, dispatch.fragment().outputs())
-        : sent;
+    Plan plain = pages == null ? sent : pages.atGateway(sent);
+    Slots unread =
+        mayMerge && mayShipThirdLevel() ? MergedKeys.unread(block, part, demand) : Slots.NONE;
+    if (unread.isEmpty()) {
+      return plain;
+    }
+    CountedPages counts =
+        demand.distinct() ? null : new CountedPages(freshSlot(), merges.countSlot(demand));
+    return new Plan.External(
+        leaves.merging(
+            dispatch(block, part, first.method(), site, demand, null, counts, true),
+            MergedKeys.of(part, unread, counts, plain, choices.blindRows())));
   }
 
   /** A triple held by two stores counts once, which can only be seen from all of its terms. */
@@ -377,7 +392,8 @@ public final class PlanBuilder {
       Site site,
       RowDemand demand,
       @Nullable Reduction reduction,
-      @Nullable CountedPages pages) {
+      @Nullable CountedPages pages,
+      boolean mergesKeys) {
     Item item = block.items().get(part.moves().getFirst().position());
     Slots keys = Optimizer.keys(item, method, part.before().possible());
     Slots settled = keys.and(part.before().certain());
@@ -414,7 +430,8 @@ public final class PlanBuilder {
     if (site.subjects().needFilter()) {
       plan = StarPlans.picking(plan, site, newParameter(), tested.minus(outputs));
     }
-    boolean distinct = demand.distinct() && !outputs.containsAll(bindable.minus(settled));
+    boolean distinct =
+        demand.distinct() && (mergesKeys || !outputs.containsAll(bindable.minus(settled)));
     if (enclosingExists > 0
         && distinct
         && outputs.isEmpty()
@@ -445,7 +462,9 @@ public final class PlanBuilder {
             keys.toArray(),
             outputs.toArray(),
             distinct,
-            expectedBytes);
+            expectedBytes,
+            mergesKeys,
+            mergesKeys ? MergedKeys.numbers(slots, pages) : new int[0]);
     shipped = null;
     Pattern route = item.operation() instanceof Pattern pattern ? pattern : null;
     return new Leaves.Dispatch(

@@ -9,12 +9,11 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Summary;
 import dev.hindsight.core.Region;
-import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.ShardRun;
-import dev.hindsight.operators.TupleSet;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.query.plan.NamespaceProof;
@@ -46,8 +45,10 @@ public final class ShardRouter {
 
     long[] hashes(ShardRun terms, int from, int to) {
       long[] hashes = new long[to - from];
-      for (int key = from; key < to; key++) {
-        hashes[key - from] = terms.hash(id(key));
+      if (column == null) {
+        Arrays.fill(hashes, terms.hash(constant));
+      } else {
+        terms.hashes(column, from, hashes.length, hashes);
       }
       return hashes;
     }
@@ -74,13 +75,13 @@ public final class ShardRouter {
   }
 
   /**
-   * Routes the keys from {@code first} on, among some stores. Targets come in the order of their
-   * stores.
+   * Routes the rows of the key columns from {@code first} on, among some stores. Targets come in
+   * the order of their stores.
    */
   public List<Target> route(
       ShardRun run,
       Query query,
-      TupleSet keys,
+      Batch keys,
       int first,
       long among,
       Dataset dataset,
@@ -218,24 +219,23 @@ public final class ShardRouter {
         || Arrays.binarySearch(keySlots, slot) >= 0;
   }
 
-  private Place place(ShardRun run, @Nullable Operand operand, TupleSet keys) {
+  private Place place(ShardRun run, @Nullable Operand operand, Batch keys) {
     int index =
         operand instanceof Operand.Variable(int slot) ? Arrays.binarySearch(keySlots, slot) : -1;
     return new Place(
         operand == null ? Terms.UNBOUND : run.constant(operand),
-        index < 0 ? null : keys.column(index));
+        index < 0 ? null : keys.columns()[index]);
   }
 
   /** Keeps, for each key, the stores that have its namespace in a place. */
   private static void narrow(
-      long[] masks, NamespaceProof proof, Terms terms, Place place, int first) {
-    Slice slice = new Slice();
+      long[] masks, NamespaceProof proof, ShardRun terms, Place place, int first) {
     int namespace = 0;
     long holding = -1;
     for (int i = 0; i < masks.length; i++) {
-      if (place.id(first + i) != Terms.UNBOUND) {
-        terms.read(place.id(first + i), slice);
-        int own = slice.namespace();
+      int id = place.id(first + i);
+      if (id != Terms.UNBOUND) {
+        int own = terms.namespace(id);
         if (holding == -1 || own != namespace) {
           namespace = own;
           holding = proof.stores(namespace);

@@ -8,20 +8,55 @@ import dev.hindsight.core.Term;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.HashJoinOperator;
 import dev.hindsight.operators.Operator;
+import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.fragment.Fragment;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.query.plan.Leaves;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the operators that reach beyond the gateway. */
-record GatewayLeaves(Catalog catalog) implements Leaves {
+final class GatewayLeaves implements Leaves {
   /** Past so many, one pass over all quads is quicker than a request for each graph. */
   private static final int MOST_PROBED_GRAPHS = 256;
 
+  /** All the subjects or all the objects that some stores have with a predicate, for a key. */
+  private record Lists(Operand predicate, boolean bySubject, long stores) {}
+
+  private final Catalog catalog;
+
+  /**
+   * One object for each kind, under which a run keeps such lists for all patterns that need them.
+   */
+  private final Map<Lists, Object> lists = new HashMap<>();
+
+  GatewayLeaves(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
   @Override
-  public Operator remote(Dispatch dispatch) {
+  public RemoteOperator remote(Dispatch dispatch) {
+    Fragment fragment = dispatch.fragment();
+    if (fragment.plan() instanceof Plan.Match match
+        && match.subject() instanceof Operand.Variable(int subject)
+        && !(match.predicate() instanceof Operand.Variable)
+        && match.object() instanceof Operand.Variable(int object)
+        && match.graph() == null
+        && !match.firstOnly()
+        && subject != object
+        && fragment.keys().length == 1
+        && fragment.outputs().length == 1
+        && fragment.keys()[0] != fragment.outputs()[0]
+        && !fragment.distinct()
+        && !dispatch.subjects().areDisjoint()) {
+      Lists kind = new Lists(match.predicate(), fragment.keys()[0] == subject, dispatch.stores());
+      return new RemoteOperator(
+          catalog, dispatch, false, lists.computeIfAbsent(kind, _ -> new Object()));
+    }
     return new RemoteOperator(catalog, dispatch, false);
   }
 
@@ -31,8 +66,13 @@ record GatewayLeaves(Catalog catalog) implements Leaves {
   }
 
   @Override
-  public Operator listsOrChecks(Dispatch lists, Dispatch checks) {
-    return new CheckOperator(catalog, lists, checks);
+  public Operator listsOrChecks(List<Dispatch> kinds, Dispatch checks) {
+    return new CheckOperator(kinds.stream().map(this::remote).toList(), remote(checks));
+  }
+
+  @Override
+  public Operator merging(Dispatch dispatch, Merging merging) {
+    return new MergingOperator(catalog, dispatch, merging);
   }
 
   @Override

@@ -42,6 +42,7 @@ final class LongAnswer {
   private @Nullable TupleSet noted;
 
   private long notedBytes;
+  private long unsentEntries;
 
   /** The calls come in the order of their stores, each with the pages that it has given so far. */
   LongAnswer(
@@ -82,6 +83,7 @@ final class LongAnswer {
         int[][] columns = new int[remote.tableSlots.length][page.rows()];
         StepCounts counts = new StepCounts(run, dispatch);
         page.read(run, sent.keys(), sent.keys().length, columns, 0, run.footprint());
+        unsentEntries += page.entries() - page.rows();
         Batch found = new Batch(columns, page.rows());
         if (sent.overlaps() && found.size() > 0) {
           found = withoutRepeats(found, earlierStores);
@@ -106,6 +108,11 @@ final class LongAnswer {
     }
     stopNoting();
     return wanted && table.join(run, keyed, sink);
+  }
+
+  /** How many more index entries the stores have read than they have sent rows. */
+  long unsentEntries() {
+    return Math.max(0, unsentEntries);
   }
 
   /** Takes a row from each later call, since a replica drops a result that nobody reads. */

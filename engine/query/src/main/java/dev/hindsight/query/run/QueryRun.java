@@ -99,6 +99,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   private boolean sentSinceWait;
   private final boolean isRetry;
+  private boolean asksStores;
   private boolean disturbed;
   private boolean detoured;
   private long stores;
@@ -150,6 +151,10 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     watch = itsWatch;
     proofs = itsProofs;
     sources = plan.sources();
+    asksStores = plan.built().asksStores();
+    if (asksStores) {
+      keepSeries();
+    }
     query.deadline().check();
     try {
       if (plan.localWork().isLong()) {
@@ -210,6 +215,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   @Override
   protected Deadline deadline() {
     return query.deadline();
+  }
+
+  @Override
+  protected boolean asksStores() {
+    return asksStores;
   }
 
   @Override

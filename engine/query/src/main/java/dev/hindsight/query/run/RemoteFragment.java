@@ -3,11 +3,12 @@ package dev.hindsight.query.run;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.core.Slice;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.Terms;
+import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.ColumnWriter;
 import dev.hindsight.operators.Footprint;
-import dev.hindsight.operators.TupleSet;
+import dev.hindsight.operators.RowsWriter;
 import dev.hindsight.operators.fragment.Fragment;
 import dev.hindsight.operators.fragment.FragmentRequests;
 import dev.hindsight.operators.fragment.Page;
@@ -44,13 +45,16 @@ final class RemoteFragment {
   final int[] tableSlots;
 
   private final Fragment fragment;
-  private final byte[] fragmentBytes;
+
+  /** As requests carry it below cluster level 3, and from then on. Threads may each make them. */
+  private volatile byte @Nullable [] plainForm;
+
+  private volatile byte @Nullable [] columnarForm;
 
   RemoteFragment(Leaves.Dispatch dispatch, boolean defaultAsNamed) {
     this.dispatch = dispatch;
     this.defaultAsNamed = defaultAsNamed;
     fragment = dispatch.fragment();
-    fragmentBytes = fragment.toBytes();
     tableSlots =
         IntStream.concat(IntStream.of(dispatch.keySlot()), Arrays.stream(fragment.outputs()))
             .toArray();
@@ -67,7 +71,7 @@ final class RemoteFragment {
    */
   void send(
       QueryRun run,
-      TupleSet tuples,
+      int[][] tuples,
       Destination target,
       boolean overlaps,
       long quiet,
@@ -79,20 +83,17 @@ final class RemoteFragment {
       footprint.ask(target.store());
     }
     int width = fragment.keys().length;
-    Slice slice = new Slice();
+    boolean inColumns = catalog.level() >= Release.THIRD_LEVEL;
+    int[][] columns = new int[tuples.length][];
+    Arrays.setAll(columns, i -> Batch.gather(tuples[i], target.keys(), target.keys().length));
     for (int next = 0; next < target.keys().length; ) {
       int from = next;
-      Encoder keys = Encoder.SPARES.borrow();
-      for (; next < target.keys().length && keys.size() < MAX_REQUEST_BYTES; next++) {
-        for (int i = 0; i < width; i++) {
-          int id = tuples.column(i)[target.keys()[next]];
-          if (id == Terms.UNBOUND) {
-            keys.number(0);
-          } else {
-            run.terms().read(id, slice);
-            keys.slice(slice);
-          }
-        }
+      RowsWriter keys =
+          inColumns && width > 0
+              ? new ColumnWriter(run, fragment.numbers().length, columns.length)
+              : new KeyWriter(run);
+      while (next < target.keys().length && keys.bytes() < MAX_REQUEST_BYTES) {
+        next = keys.add(columns, next, target.keys().length, MAX_REQUEST_BYTES);
       }
       int[] numbers = new int[next - from];
       Arrays.setAll(numbers, i -> target.keys()[from + i] + 1);
@@ -112,18 +113,29 @@ final class RemoteFragment {
               footprint != null,
               Fiber.isLong() ? Fiber.clientNumber() : 0),
           fragment,
-          fragmentBytes,
+          form(inColumns),
           dataset(run),
           index -> parameter(run, index));
-      byte[] request = head.number(numbers.length).followedBy(keys);
+      byte[] request = keys.after(head.number(numbers.length));
       Encoder.SPARES.giveBack(head);
-      Encoder.SPARES.giveBack(keys);
       into.add(
           new Sent(
               StoreCall.open(run, target, fragment, request, (long) width * numbers.length),
               numbers,
               overlaps));
     }
+  }
+
+  private byte[] form(boolean inColumns) {
+    byte[] known = inColumns ? columnarForm : plainForm;
+    if (known == null && inColumns) {
+      known = fragment.withColumns().toBytes();
+      columnarForm = known;
+    } else if (known == null) {
+      known = fragment.toBytes();
+      plainForm = known;
+    }
+    return known;
   }
 
   private Term parameter(QueryRun run, int index) {
@@ -137,11 +149,12 @@ final class RemoteFragment {
    * Reads until every answer has ended or proved long. Replicas cut pages by time as well as by
    * size, so a short answer may take many. They are asked for in turn, so that all shards work.
    *
+   * @param full the rows from one shard that make an answer long
    * @return null if too many entries are announced
    */
   @Nullable List<List<Page>> firstPages(
-      QueryRun run, List<Sent> calls, int keyCount, LongPredicate tooLong) {
-    int full = firstPageRows(run);
+      QueryRun run, List<Sent> calls, int keyCount, int full, LongPredicate tooLong) {
+    int pageRows = firstPageRows(run);
     // With this many rows in hand from one shard, slower ones are waited for only briefly.
     int enough = dispatch.pageRows() == Long.MAX_VALUE ? full : 1;
     List<List<Page>> pages = new ArrayList<>(calls.size());
@@ -156,7 +169,7 @@ final class RemoteFragment {
       long read = 0;
       for (int i = 0; i < rows.length; i++) {
         if (turn == 0 || (rows[i] < full && !pages.get(i).getLast().isLast())) {
-          Page page = nextPage(run, calls.get(i), full);
+          Page page = nextPage(run, calls.get(i), pageRows);
           pages.get(i).add(page);
           run.holdPages(run.pageBytes() + page.bytes());
           bytes[i] += page.bytes();
@@ -167,7 +180,7 @@ final class RemoteFragment {
           if (rows[i] < full && !page.isLast()) {
             more = true;
             if (page.announced() == 0) {
-              calls.get(i).call.readAhead(full);
+              calls.get(i).call.readAhead(pageRows);
             }
           }
         }
@@ -182,12 +195,23 @@ final class RemoteFragment {
         }
         for (int i = 0; i < rows.length; i++) {
           if (rows[i] < full) {
-            calls.get(i).call.readAhead(full);
+            calls.get(i).call.readAhead(pageRows);
           }
         }
       }
     }
     return pages;
+  }
+
+  /** The keys that shards have counted for the fragment's first step so far. */
+  long keysCounted(QueryRun run) {
+    return dispatch.firstItem() < 0 ? 0 : run.rowsIn()[dispatch.firstItem()];
+  }
+
+  /** Each shard that got a key has counted it, unless its join began with another pattern. */
+  void countKeysOnce(QueryRun run, long countedBefore, long keysSent, int keys) {
+    long counted = keysCounted(run) - countedBefore;
+    run.count(dispatch.firstItem(), Math.round((double) counted / keysSent * keys) - counted, 0);
   }
 
   /** What each of some shards may read unannounced. Under a LIMIT no list is read whole. */

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.JoinTable;
+import dev.hindsight.operators.KeyedRows;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Run;
 import dev.hindsight.operators.Sink;
@@ -37,7 +38,7 @@ final class RemoteOperator implements Operator {
   /** The keys that one run has asked about, and the rows that they gave. */
   private final class Memory {
     final TupleSet keys = new TupleSet(fragment.keys().length);
-    final JoinTable rows = new JoinTable(remote.tableSlots);
+    final KeyedRows rows = new KeyedRows(dispatch.keySlot(), fragment.outputs().length);
     final List<Sent> pending = new ArrayList<>();
 
     boolean mayLackStores;
@@ -51,12 +52,22 @@ final class RemoteOperator implements Operator {
   private final ShardRouter router;
   private final boolean isCoverable;
 
+  /** What a run keeps its {@link Memory} under. */
+  private final Object memoryKey;
+
   /**
    * Prepares a fragment.
    *
    * @param defaultAsNamed whether its named graphs are those that make up the default graph
    */
   RemoteOperator(Catalog catalog, Leaves.Dispatch dispatch, boolean defaultAsNamed) {
+    this(catalog, dispatch, defaultAsNamed, new Object());
+  }
+
+  /** Operators with the same memory key share their rows, so any key must give them the same. */
+  RemoteOperator(
+      Catalog catalog, Leaves.Dispatch dispatch, boolean defaultAsNamed, Object memoryKey) {
+    this.memoryKey = memoryKey;
     this.dispatch = dispatch;
     remote = new RemoteFragment(dispatch, defaultAsNamed);
     fragment = dispatch.fragment();
@@ -84,8 +95,12 @@ final class RemoteOperator implements Operator {
     return wanted;
   }
 
+  Leaves.Dispatch dispatch() {
+    return dispatch;
+  }
+
   boolean hasAsked(Run run) {
-    return run.existing(this) != null;
+    return run.existing(memoryKey) != null;
   }
 
   /** Leaves the rows to another operator if they would take more than so many entries. */
@@ -95,7 +110,7 @@ final class RemoteOperator implements Operator {
 
   /** Ends the run's requests, and forgets its rows. */
   private void discard(Run run) {
-    if (run.existing(this) instanceof Memory memory) {
+    if (run.existing(memoryKey) instanceof Memory memory) {
       memory.pending.forEach(sent -> sent.call().close());
       forget(run, memory);
     }
@@ -132,17 +147,16 @@ final class RemoteOperator implements Operator {
     Memory memory = memory(run);
     int sentAhead = memory.unreadKeys;
     int[] numbers = ask(run, memory, input, stores, covered, mostEntries);
-    Batch keyed = input.with(dispatch.keySlot(), numbers);
-    Sink unkeyed =
+    Sink counting =
         batch -> {
           run.joined(dispatch.lookup(), batch.size());
-          return sink.accept(batch.without(dispatch.keySlot()));
+          return sink.accept(batch);
         };
     List<Sent> pending = memory.pending;
     if (pending.isEmpty()) {
       run.count(dispatch.firstItem(), memory.unreadKeys, 0);
       memory.unreadKeys = 0;
-      return memory.rows.join(run, keyed, unkeyed);
+      return memory.rows.join(run, input, numbers, fragment.outputs(), counting);
     }
     // Keys that were sent ahead, and whose rows have since been dropped, are not worth a long list.
     LongPredicate tooLong =
@@ -152,7 +166,12 @@ final class RemoteOperator implements Operator {
                     && entries > run.shortList()
                     && Arrays.stream(numbers).distinct().count() < memory.unreadKeys);
     List<List<Page>> pages =
-        remote.firstPages(run, pending, Math.max(1, memory.unreadKeys), tooLong);
+        remote.firstPages(
+            run,
+            pending,
+            Math.max(1, memory.unreadKeys),
+            longRows(run, input, pending.size()),
+            tooLong);
     if (pages == null) {
       discard(run);
       return otherwise == this
@@ -177,21 +196,37 @@ final class RemoteOperator implements Operator {
         run.footprint().overflow();
       }
       boolean wanted =
-          memory.rows.join(run, keyed, unkeyed)
-              && new LongAnswer(run, remote, memory.keys, pending, pages).join(keyed, unkeyed);
+          memory.rows.join(run, input, numbers, fragment.outputs(), counting)
+              && new LongAnswer(run, remote, memory.keys, pending, pages)
+                  .join(
+                      input.with(dispatch.keySlot(), numbers),
+                      batch -> counting.accept(batch.without(dispatch.keySlot())));
       pending.forEach(sent -> sent.call().stop());
       return wanted;
     }
     remember(run, memory, pages);
 
-    return memory.rows.join(run, keyed, unkeyed);
+    return memory.rows.join(run, input, numbers, fragment.outputs(), counting);
+  }
+
+  /**
+   * The rows from each of some shards past which an answer is joined as it comes, and forgotten.
+   */
+  private int longRows(QueryRun run, Batch input, int shards) {
+    int most = MOST_REMEMBERED * run.batchRows();
+    boolean mayWait =
+        !dispatch.forgets()
+            && dispatch.pageRows() == Long.MAX_VALUE
+            && run.firstMatches(input) == null
+            && run.hasRoomToSpare(JoinTable.bytes(remote.tableSlots.length, most));
+    return Math.max(remote.firstPageRows(run), mayWait ? most / shards : 0);
   }
 
   private Memory memory(QueryRun run) {
-    Memory memory = run.local(this, Memory::new);
+    Memory memory = run.local(memoryKey, Memory::new);
     if (memory.pending.isEmpty() && isFull(run, memory) && fragment.keys().length > 0) {
       forget(run, memory);
-      return run.local(this, Memory::new);
+      return run.local(memoryKey, Memory::new);
     }
     return memory;
   }
@@ -203,7 +238,7 @@ final class RemoteOperator implements Operator {
   }
 
   private void forget(Run run, Memory memory) {
-    run.forget(this);
+    run.forget(memoryKey);
     run.release(memory.bytes);
   }
 
@@ -218,9 +253,13 @@ final class RemoteOperator implements Operator {
     int first = memory.keys.size();
     int[][] columns = input.columns(fragment.keys());
     int[] numbers = new int[input.size()];
-    memory.keys.expect(input.size());
+    if (columns.length == 0) {
+      memory.keys.add(columns, 0);
+    } else {
+      memory.keys.expect(input.size()).addAll(columns, 0, numbers.length, numbers);
+    }
     for (int row = 0; row < numbers.length; row++) {
-      numbers[row] = memory.keys.add(columns, row) + 1;
+      numbers[row]++;
     }
     if (memory.keys.size() > first) {
       memory.unreadKeys += memory.keys.size() - first;
@@ -234,7 +273,7 @@ final class RemoteOperator implements Operator {
           router.route(
               run,
               run.query(),
-              memory.keys,
+              memory.keys.rows(),
               first,
               stores,
               dataset,
@@ -254,7 +293,7 @@ final class RemoteOperator implements Operator {
             && targets.getFirst().store() != targets.getLast().store();
     long ofEach = remote.quietEntries(run, quiet, targets.size());
     for (Destination target : targets) {
-      remote.send(run, memory.keys, target, overlaps, ofEach, memory.pending);
+      remote.send(run, memory.keys.rows().columns(), target, overlaps, ofEach, memory.pending);
     }
   }
 
@@ -279,7 +318,7 @@ final class RemoteOperator implements Operator {
     StepCounts counts = overlaps && answering > 1 ? new StepCounts(run, dispatch) : null;
     int[][] columns = new int[remote.tableSlots.length][total];
     int at = 0;
-    long countedBefore = keysCounted(run);
+    long countedBefore = remote.keysCounted(run);
     long keysSent = 0;
     for (int i = 0; i < pages.size(); i++) {
       int[] keys = memory.pending.get(i).keys();
@@ -291,28 +330,19 @@ final class RemoteOperator implements Operator {
 
       keysSent += keys.length;
     }
-    // Each shard that got a key has counted it, unless its join began with another pattern.
-    long counted = keysCounted(run) - countedBefore;
-    long once = Math.round((double) counted / keysSent * memory.unreadKeys);
-    run.count(dispatch.firstItem(), once - counted, 0);
+    remote.countKeysOnce(run, countedBefore, keysSent, memory.unreadKeys);
     memory.unreadKeys = 0;
-    Batch rows = new Batch(columns, total);
+    int kept = memory.rows.add(columns, total, memory.keys.size(), counts != null);
     if (counts != null) {
-      rows = new TupleSet(columns.length).expect(total).addNew(rows);
-      counts.keep((double) rows.size() / total);
-      if (isCoverable && rows.size() < total) {
-        noteRepeats(run, memory.pending, pages, rows.size());
+      counts.keep((double) kept / total);
+      if (isCoverable && kept < total) {
+        noteRepeats(run, memory.pending, pages, kept);
       }
     }
     memory.pending.clear();
-    memory.rows.addAll(rows.columns(), rows.size());
-    long bytes = JoinTable.bytes(columns.length, rows.size());
+    long bytes = JoinTable.bytes(columns.length, kept);
     memory.bytes += bytes;
     run.reserve(bytes);
-  }
-
-  private long keysCounted(Run run) {
-    return dispatch.firstItem() < 0 ? 0 : run.rowsIn()[dispatch.firstItem()];
   }
 
   /** Tells history if one store gave all the distinct rows, and others only some of them again. */

@@ -207,6 +207,24 @@ enum RewriteForm {
       "SELECT ?d (SUM(?v) AS ?n) %from { ?d %edge ?b . ?a %link ?b ; :p2 ?v } GROUP BY ?d",
       "SELECT ?g ?b ?c %from { GRAPH ?g { ?a %link ?b } ?a %link ?c }"),
 
+  MERGED_KEYS(
+      Set.of(Shortcut.MERGED_KEYS),
+      "SELECT DISTINCT ?d %from { %chain %test }",
+      "SELECT ?c (%counting AS ?n) %from { ?a %edge ?b . ?b %link ?c } GROUP BY ?c",
+      "SELECT ?d (COUNT(*) AS ?n) %from { %start %chain } GROUP BY ?d",
+      "SELECT ?v ?d (COUNT(*) AS ?n) %from { ?a %edge ?b OPTIONAL { ?a :p2 ?v } ?c %link ?b ; %link ?d } GROUP BY ?v ?d",
+      "SELECT ?g (SUM(?v) AS ?n) %from { ?a %edge ?b GRAPH ?g { ?b %edge ?c . ?c :p2 ?v } } GROUP BY ?g",
+      "SELECT ?a %from { ?a %edge %node FILTER %exists { %chain ?d :p2 ?v FILTER(?v > 1) } }"),
+
+  FETCHED_SIDES(
+      Set.of(Shortcut.SIDE_JOIN_ACROSS_STORES),
+      "SELECT * %from { ?a %edge ?b . ?c %edge %node . ?c %edge ?b }",
+      "SELECT DISTINCT ?a %from { %join %node %edge ?x . ?x %edge ?y . ?y %edge %bound FILTER(?x != ?y) }",
+      "SELECT ?a (COUNT(*) AS ?n) %from { ?a %edge ?b %optional ?x %edge %node ; %edge %var } GROUP BY ?a",
+      "SELECT ?a ?x %from { ?a %edge ?b OPTIONAL { ?x %edge %node . ?x %edge ?y . ?y %edge ?b } }",
+      "SELECT ?a ?b %from { ?a %edge ?b FILTER %exists { %node %edge ?x . ?x ?p ?b } }",
+      "SELECT ?g ?a %from { ?a %edge ?b GRAPH ?g { ?x %edge %node . ?x %edge ?b } }"),
+
   PRODUCTS(
       Set.of(Shortcut.PRODUCT_AVOIDED),
       "SELECT * %from { %node %edge ?a . %chain ?d %edge %node } ORDER BY ?a ?b ?c ?d %limit",

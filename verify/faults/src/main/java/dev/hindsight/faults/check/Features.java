@@ -13,6 +13,7 @@ import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.history.View.Shape;
 import dev.hindsight.faults.model.Web;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -117,16 +118,24 @@ record Features(History history, Verdict verdict) {
     }
     Setting setting = history.setting();
     // Some shortcuts need a whole copy, and an earlier release has none.
-    if (setting.routes().contains(Route.COPY)
-        && setting.copiesHoldAll()
-        && !setting.features().contains(Feature.UPGRADE)) {
-      Set<String> taken = history.copies().shortcuts().getOrDefault(shape, Set.of());
-      List<String> meant = Web.SHORTCUTS.getOrDefault(shape, List.of());
-      verdict.expect(
-          Promise.EXERCISED,
-          taken.containsAll(meant),
-          () -> "%s took the shortcuts %s, and not all of %s".formatted(shape, taken, meant));
+    if (setting.features().contains(Feature.UPGRADE)) {
+      return;
     }
+    if (setting.routes().contains(Route.COPY) && setting.copiesHoldAll()) {
+      took(shape, Web.SHORTCUTS);
+    }
+    if (setting.routes().contains(Route.STORES)) {
+      took(shape, Web.SHORTCUTS_ACROSS_STORES);
+    }
+  }
+
+  private void took(Shape shape, Map<Shape, List<String>> shortcuts) {
+    Set<String> taken = history.copies().shortcuts().getOrDefault(shape, Set.of());
+    List<String> meant = shortcuts.getOrDefault(shape, List.of());
+    verdict.expect(
+        Promise.EXERCISED,
+        taken.containsAll(meant),
+        () -> "%s took the shortcuts %s, and not all of %s".formatted(shape, taken, meant));
   }
 
   /** They need two stores, and a level that an upgraded cluster reaches only at its end. */

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.hindsight.faults.history.Copies;
 import dev.hindsight.faults.history.View;
+import dev.hindsight.faults.model.Web;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.util.Collection;
@@ -70,16 +71,19 @@ public final class CopyWatch {
   }
 
   /** Has a gateway run a query, and notes the shortcuts that it took. */
-  boolean analyze(int gateway, View.Shape shape, String query)
+  boolean analyze(int gateway, View.Shape shape, String query, boolean onCopy)
       throws IOException, InterruptedException {
-    String path = "/explain?analyze=true&cache=off&query=" + URLEncoder.encode(query, UTF_8) + "&";
+    String path =
+        "/explain?analyze=true&cache=off&query="
+            + URLEncoder.encode(query, UTF_8)
+            + (onCopy ? "&" : "&copies=off&");
     Gateways.Text reply = gateways.manage(gateway, "GET", path, "");
     if (reply.exchange().succeeded()) {
       Set<String> taken = shortcuts.computeIfAbsent(shape, _ -> ConcurrentHashMap.newKeySet());
       new ObjectMapper()
           .readTree(reply.body())
           .findPath("shortcuts")
-          .forEach(name -> taken.add(name.asText()));
+          .forEach(name -> taken.add((onCopy ? "" : Web.FROM_STORES) + name.asText()));
     }
     return true;
   }

@@ -197,7 +197,12 @@ public final class Workload implements AutoCloseable {
   }
 
   private Callable<?> analyze(View view) {
-    return () -> copies.analyze(gateways.choose(), view.shape(), requests.query(view));
+    return () -> {
+      int gateway = gateways.choose();
+      return copies.analyze(gateway, view.shape(), requests.query(view), true)
+          && (!Web.SHORTCUTS_ACROSS_STORES.containsKey(view.shape())
+              || copies.analyze(gateway, view.shape(), requests.query(view), false));
+    };
   }
 
   /** For a reader of the change stream who lacks the first store. */

@@ -26,6 +26,13 @@ public final class Web {
           Shape.FED, List.of("merged starts"),
           Shape.FIRST_PAGE, List.of("cutoff"));
 
+  /** Begins the name of a shortcut that was taken with {@code copies=off}. */
+  public static final String FROM_STORES = "from the stores: ";
+
+  /** The shortcuts that some shapes are built to take when they read the stores. */
+  public static final Map<Shape, List<String>> SHORTCUTS_ACROSS_STORES =
+      Map.of(Shape.CHAIN, List.of(FROM_STORES + "merged keys"));
+
   public static final List<Shape> SHAPES = SHORTCUTS.keySet().stream().sorted().toList();
 
   /** The place of the store that holds it. */
