@@ -12,6 +12,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
+- [A signed-on writer cannot finish a long load](signed-on-writer-cannot-finish-a-long-load.md)
 - [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
 - [A serving copy that loads outgrow passes its limit by over a tenth](outgrown-copy-passes-its-slack.md)
 - [Loads outrun their replicas, and fail](loads-outrun-their-replicas.md)
