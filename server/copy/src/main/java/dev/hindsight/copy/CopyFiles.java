@@ -68,6 +68,17 @@ final class CopyFiles {
    * many free bytes of disk are too few.
    */
   synchronized void save(long free) throws IOException {
+    saveTables(free);
+    CompactStore tables = copy.tables();
+    if (saved != null && tables != null && !copy.hasEnded()) {
+      tables.text().save(copy.folder.resolve(DATA));
+      if (copy.hasEnded()) {
+        erase();
+      }
+    }
+  }
+
+  private void saveTables(long free) throws IOException {
     dueNanos = Time.nanos() + ScaledTime.realNanos(LEAST_PAUSE);
     Catalog heard = copy.heard();
     String origin = requireNonNullElse(heard.origin(), "");

@@ -114,9 +114,12 @@ public final class CompactStore implements AutoCloseable {
 
   /** Reads what was {@linkplain #save saved}, and checks all of it. */
   public static CompactStore open(Path folder) throws IOException {
+    CompactStore opened;
     try (Image image = ImageFiles.read(folder)) {
-      return open(image);
+      opened = open(image);
     }
+    opened.text.restore(folder);
+    return opened;
   }
 
   /** Takes over the memory of an image that was blank, and is now full. That stays readable. */
@@ -343,7 +346,9 @@ public final class CompactStore implements AutoCloseable {
   /** Durably saves its newest version in a folder, and lists the files. One thread at a time. */
   public List<Path> save(Path folder) throws IOException {
     try (Image image = image()) {
-      return ImageFiles.save(image, folder);
+      List<Path> files = ImageFiles.save(image, folder);
+      text.save(folder);
+      return files;
     }
   }
 

@@ -25,6 +25,11 @@ record TableCorpus(Dictionary dictionary, Tables tables, ReferenceCount referenc
   }
 
   @Override
+  public boolean has(int id) {
+    return dictionary.has(id);
+  }
+
+  @Override
   public long triples(IndexScope scope) {
     Root root = tables.current();
     int number = root.numberOf(scope.predicate());

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TextIndexHostTest {
   private static final Term LABEL = Term.iri("urn:label");
@@ -60,9 +59,6 @@ class TextIndexHostTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Text indexes are not saved with their copy",
-      withExceptions = AssertionError.class)
   void aStoreThatIsOpenedAgainHasItsIndexes() throws IOException {
     try (Segments first = new Segments(folder).add(0, labelled(0, "mg tablet", 400), false);
         CompactStore store = CompactStore.build(first.parts, Workers.CALLER)) {

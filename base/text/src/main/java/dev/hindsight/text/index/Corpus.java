@@ -10,6 +10,9 @@ public interface Corpus {
   /** Knows every id that has been given out so far. */
   TermReader terms();
 
+  /** Whether an id has been given out. */
+  boolean has(int id);
+
   /** About how many triples a scan of the scope reads. */
   long triples(IndexScope scope);
 

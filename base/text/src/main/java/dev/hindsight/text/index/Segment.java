@@ -1,16 +1,12 @@
 package dev.hindsight.text.index;
 
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.NumericDocValues;
-import org.apache.lucene.util.IOUtils;
 
 /**
  * Some terms as Lucene documents in {@link RankOrder}, so that each word's postings begin with its
@@ -37,30 +33,34 @@ final class Segment {
   /** It follows each word in its trigrams, so that an ending of two letters has one too. */
   static final String WORD_END = " ";
 
+  /** Tells it from every other, also in a later process. */
+  final long name;
+
   final LeafReader texts;
   final LeafReader words;
   final WordGraphs graphs;
+  final SegmentFiles files;
   final long bytes;
 
   /** By length, the first document that is longer. */
-  private final int[] ends;
+  final int[] ends;
 
   private final AtomicInteger holders = new AtomicInteger(1);
-  private final List<Closeable> resources;
 
   Segment(
+      long name,
       LeafReader texts,
       LeafReader words,
       WordGraphs graphs,
       int[] ends,
-      long bytes,
-      List<Closeable> resources) {
+      SegmentFiles files) {
+    this.name = name;
     this.texts = texts;
     this.words = words;
     this.graphs = graphs;
     this.ends = ends;
-    this.bytes = bytes;
-    this.resources = resources;
+    this.files = files;
+    bytes = files.bytes();
   }
 
   int size() {
@@ -89,8 +89,8 @@ final class Segment {
     };
   }
 
-  void forEachId(IntConsumer action) {
-    IntStream.range(0, size()).map(ids()).forEach(action);
+  IntStream allIds() {
+    return IntStream.range(0, size()).map(ids());
   }
 
   /** Only for a caller who knows that it is held. */
@@ -108,7 +108,7 @@ final class Segment {
   boolean tryFree() {
     boolean isFree = holders.get() == 0;
     if (isFree) {
-      IOUtils.closeWhileHandlingException(resources);
+      files.close();
     }
     return isFree;
   }

@@ -23,7 +23,7 @@ record SegmentFactory(Corpus corpus, Path folder, Semaphore heapText, Runnable c
    */
   private static final int TIER_GROWTH = 16;
 
-  private static final int LEAST_TIER = 1 << 15;
+  static final int LEAST_TIER = 1 << 15;
 
   /** The source must give the same ids twice. */
   List<Segment> write(Consumer<IntConsumer> ids) throws IOException {

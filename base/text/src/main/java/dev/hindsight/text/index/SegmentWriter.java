@@ -1,18 +1,15 @@
 package dev.hindsight.text.index;
 
-import dev.hindsight.core.Folders;
 import dev.hindsight.core.Slice;
 import dev.hindsight.text.Folding;
 import dev.hindsight.text.Scorer;
 import dev.hindsight.text.Words;
-import java.io.Closeable;
+import dev.hindsight.text.index.SegmentFiles.Part;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.apache.lucene.analysis.Tokenizer;
@@ -22,35 +19,22 @@ import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
 import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.StringField;
-import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.IndexOptions;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.IndexWriterConfig;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LogDocMergePolicy;
-import org.apache.lucene.index.SegmentReader;
 import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
-import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
-import org.apache.lucene.store.MMapDirectory;
-import org.apache.lucene.store.NoLockFactory;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.IOFunction;
-import org.apache.lucene.util.IOUtils;
 
-/**
- * Writes one {@link Segment}. A small one lies in the heap, if others leave room. The rest are
- * written to files, which are mapped and then deleted, so nothing of it outlives the process.
- */
+/** Writes one {@link Segment}. */
 final class SegmentWriter {
-  private static final int MOST_TEXT_BYTES_IN_HEAP = 1 << 20;
-
   /** Lucene holds all words of a document in the heap, and folding may make it 18 times as long. */
   private static final int MOST_BYTES_READ = 256 << 10;
 
-  private static final int READER_BYTES = 8 << 10;
   private static final long BUFFER_MIB = Math.clamp(Runtime.getRuntime().maxMemory() >> 26, 2, 32);
   private static final FieldType POSTINGS = new FieldType();
 
@@ -69,47 +53,41 @@ final class SegmentWriter {
   }
 
   private final SegmentFactory segmentFactory;
-  private final List<Closeable> resources = new ArrayList<>();
-  private final int[] ends = new int[Scorer.MOST_LENGTH + 1];
-  private long textBytes;
-  private boolean isInHeap;
-  private long bytes;
+  private final SegmentFiles files;
 
-  private SegmentWriter(SegmentFactory segmentFactory) {
+  private SegmentWriter(SegmentFactory segmentFactory, SegmentFiles files) {
     this.segmentFactory = segmentFactory;
+    this.files = files;
   }
 
   /** Of the ranks from one and below another, of which there is at least one. */
   static Segment write(
       RankOrder order, int from, int to, TermReader terms, SegmentFactory segmentFactory)
       throws IOException {
-    SegmentWriter writer = new SegmentWriter(segmentFactory);
-    try {
-      return writer.write(order, from, to, terms);
-    } catch (IOException | RuntimeException | Error failure) {
-      IOUtils.closeWhileHandlingException(writer.resources);
-      throw failure;
-    }
-  }
-
-  private Segment write(RankOrder order, int from, int to, TermReader terms) throws IOException {
+    int[] ends = new int[Scorer.MOST_LENGTH + 1];
+    long textBytes = 0;
     Slice term = new Slice();
     for (int rank = from; rank < to; rank++) {
       terms.read(order.get(rank), term);
       ends[Scorer.length(term)] = rank - from + 1;
       textBytes += term.length();
     }
-    isInHeap =
-        textBytes <= MOST_TEXT_BYTES_IN_HEAP
-            && segmentFactory.heapText().tryAcquire((int) textBytes);
-    if (isInHeap) {
-      Semaphore room = segmentFactory.heapText();
-      int taken = (int) textBytes;
-      resources.add(() -> room.release(taken));
+    SegmentFiles files = new SegmentFiles(segmentFactory, textBytes);
+    try {
+      return new SegmentWriter(segmentFactory, files)
+          .write(order, from, to, terms, Arrays.copyOf(ends, Scorer.length(term) + 1));
+    } catch (IOException | RuntimeException | Error failure) {
+      files.close();
+      throw failure;
     }
-    int[] usedEnds = Arrays.copyOf(ends, Scorer.length(term) + 1);
+  }
+
+  private Segment write(RankOrder order, int from, int to, TermReader terms, int[] ends)
+      throws IOException {
+    Slice term = new Slice();
     LeafReader texts =
         index(
+            Part.TEXTS,
             writer -> {
               Field text = new Field(Segment.TOKENS, "", POSTINGS);
               Field id = new NumericDocValuesField(Segment.VALUE, 0);
@@ -128,12 +106,16 @@ final class SegmentWriter {
                         : List.of(text, id, new StringField(Segment.MARKS, mark, Field.Store.NO)));
               }
             });
-    LeafReader words = index(writer -> addWords(texts, writer));
+    LeafReader words = index(Part.WORDS, writer -> addWords(texts, writer));
     Terms all = Terms.getTerms(texts, Segment.TOKENS);
     WordGraphs graphs =
-        inNewDirectory(
-            directory -> new WordGraphs(all, directory, BUFFER_MIB, resources::addFirst));
-    return new Segment(texts, words, graphs, usedEnds, bytes + graphs.bytes(), resources);
+        files.fill(
+            Part.GRAPHS,
+            directory -> {
+              WordGraphs.write(all, directory, BUFFER_MIB);
+              return new WordGraphs(directory, files::keep);
+            });
+    return new Segment(ThreadLocalRandom.current().nextLong(), texts, words, graphs, ends, files);
   }
 
   private void addWords(LeafReader texts, IndexWriter writer) throws IOException {
@@ -151,25 +133,8 @@ final class SegmentWriter {
     }
   }
 
-  private <T> T inNewDirectory(IOFunction<Directory, T> writing) throws IOException {
-    if (isInHeap) {
-      return writing.apply(kept(new ByteBuffersDirectory()));
-    }
-    Path folder = segmentFactory.newFolder(textBytes);
-    try {
-      return writing.apply(kept(new MMapDirectory(folder, NoLockFactory.INSTANCE)));
-    } finally {
-      Folders.delete(folder);
-    }
-  }
-
-  private Directory kept(Directory directory) {
-    resources.add(directory);
-    return directory;
-  }
-
-  private LeafReader index(Filling filling) throws IOException {
-    return inNewDirectory(directory -> index(filling, directory));
+  private LeafReader index(Part part, Filling filling) throws IOException {
+    return files.fill(part, directory -> index(filling, directory));
   }
 
   private LeafReader index(Filling filling, Directory directory) throws IOException {
@@ -187,11 +152,8 @@ final class SegmentWriter {
     try (IndexWriter writer = new IndexWriter(directory, config)) {
       filling.addTo(writer);
       writer.forceMerge(1);
-      DirectoryReader reader = DirectoryReader.open(writer);
-      resources.addFirst(reader);
-      SegmentReader only = (SegmentReader) reader.leaves().getFirst().reader();
-      bytes += only.getSegmentInfo().sizeInBytes() + READER_BYTES;
-      return only;
+      writer.commit();
     }
+    return files.openIndex(directory);
   }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.text.index;
 
+import dev.hindsight.core.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -89,6 +90,47 @@ final class TextIndex implements ObjectWatcher {
     this.scope = scope;
     this.threads = threads;
     segmentFactory = new SegmentFactory(corpus, folder, heapText, this::checkWanted);
+  }
+
+  /** Takes back the saved segments that are still good, before it is built. It blocks. */
+  void restore(List<Path> files) {
+    List<Segment> read = new ArrayList<>();
+    for (Path file : files) {
+      try {
+        read.add(SegmentArchive.read(file, segmentFactory));
+      } catch (IOException | RuntimeException unusable) {
+        LOG.info("A part of a text index is written anew, since {}: {}", file, unusable.toString());
+        Folders.deleteOrWarn(file);
+      }
+    }
+    read.sort(Comparator.comparingInt(Segment::size).reversed());
+    adopt(read);
+  }
+
+  /** A crash may have left both a merged segment and those that it was made of. */
+  private synchronized void adopt(List<Segment> largestFirst) {
+    List<Segment> tiers = new ArrayList<>();
+    List<Segment> small = new ArrayList<>();
+    for (Segment segment : largestFirst) {
+      if (segment.allIds().anyMatch(known::contains)) {
+        retire(new Generation(List.of(segment)));
+      } else {
+        segment.allIds().forEach(known::add);
+        // A small one is a generation by itself, so that later merges take it in.
+        (segment.size() < SegmentFactory.LEAST_TIER ? small : tiers).add(segment);
+      }
+    }
+    small.forEach(segment -> generations.add(new Generation(List.of(segment))));
+    if (!tiers.isEmpty()) {
+      generations.add(new Generation(tiers));
+    }
+  }
+
+  /** Its segments, which the caller must release. */
+  synchronized List<Segment> hold() {
+    List<Segment> segments = segments();
+    segments.forEach(Segment::retain);
+    return segments;
   }
 
   /** Indexes what is there, and follows what comes. It blocks. */
@@ -214,7 +256,7 @@ final class TextIndex implements ObjectWatcher {
       start(
           () ->
               publish(
-                  segmentFactory.write(each -> parts.forEach(part -> part.forEachId(each))),
+                  segmentFactory.write(each -> parts.forEach(part -> part.allIds().forEach(each))),
                   null,
                   merged));
     }
@@ -266,9 +308,7 @@ final class TextIndex implements ObjectWatcher {
     }
     List<IntsRef> waiting = new ArrayList<>(List.of(open.visible()));
     beingWritten.forEach(batch -> waiting.add(batch.visible()));
-    List<Segment> segments = segments();
-    segments.forEach(Segment::retain);
-    return new IndexSnapshot(segments, waiting, corpus.terms());
+    return new IndexSnapshot(hold(), waiting, corpus.terms());
   }
 
   private List<Segment> segments() {

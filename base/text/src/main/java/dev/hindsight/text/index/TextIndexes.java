@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +55,7 @@ public final class TextIndexes {
   private static final long MOST_INDEXES = HEAP_BYTES >> 21;
 
   private static final long UNUSED_NANOS = TimeUnit.HOURS.toNanos(24);
+  private static final long AWAITED_SECONDS = 10;
   private static final long REST_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   /**
@@ -152,14 +154,60 @@ public final class TextIndexes {
         (scope, account) -> {
           // One at a time, since each takes a core and some heap.
           if (isDue(scope, account, roomBytes) && totals().building == 0 && prepare(folder)) {
-            TextIndex index = new TextIndex(corpus, scope, folder, heapText, threads);
-            account.index = index;
-            account.balance = MOST_SAVED_SCANS * corpus.triples(scope) / 2;
-            unreclaimed.add(index);
+            TextIndex index = begin(scope, folder, threads);
             builds.add(CompletableFuture.runAsync(() -> build(index), threads));
           }
         });
     return CompletableFuture.allOf(builds.toArray(CompletableFuture[]::new));
+  }
+
+  private TextIndex begin(IndexScope scope, Path folder, Executor threads) {
+    TextIndex index = new TextIndex(corpus, scope, folder, heapText, threads);
+    account(scope).index = index;
+    account(scope).balance = MOST_SAVED_SCANS * corpus.triples(scope) / 2;
+    unreclaimed.add(index);
+    return index;
+  }
+
+  /**
+   * Makes a folder hold its indexes as they are now, and no others. One thread at a time, which
+   * keeps the corpus open. It blocks.
+   */
+  public void save(Path folder) throws IOException {
+    Map<IndexScope, List<Segment>> held = new HashMap<>();
+    accounts.forEach(
+        (scope, account) -> {
+          TextIndex index = account.index;
+          if (index != null) {
+            held.put(scope, index.hold());
+          }
+        });
+    try {
+      new SavedIndexes(folder).replaceWith(held, corpus);
+    } finally {
+      held.values().forEach(segments -> segments.forEach(Segment::release));
+    }
+  }
+
+  /**
+   * Takes back what was {@linkplain #save saved}, before any review, and indexes what that lacks.
+   * It blocks, but leaves that to the threads if it takes long.
+   */
+  public synchronized void restore(Path folder, Executor threads) throws IOException {
+    Map<IndexScope, List<Path>> saved = new SavedIndexes(folder).list();
+    Path scratch = folder.resolve("scratch");
+    if (saved.isEmpty() || !prepare(scratch)) {
+      return;
+    }
+    CompletableFuture<Void> builds = CompletableFuture.completedFuture(null);
+    for (var each : saved.entrySet()) {
+      if (corpus.triples(each.getKey()) >= LEAST_TRIPLES) {
+        TextIndex index = begin(each.getKey(), scratch, threads);
+        index.restore(each.getValue());
+        builds = builds.thenRunAsync(() -> build(index), threads);
+      }
+    }
+    builds.copy().completeOnTimeout(null, AWAITED_SECONDS, TimeUnit.SECONDS).join();
   }
 
   private void settle(IndexScope scope, Account account) {
@@ -205,8 +253,8 @@ public final class TextIndexes {
     try {
       if (unreclaimed.isEmpty()) {
         Folders.delete(folder);
-        Files.createDirectories(folder);
       }
+      Files.createDirectories(folder);
       return true;
     } catch (IOException failure) {
       LOG.debug("No text index can be written: {}", failure.toString());

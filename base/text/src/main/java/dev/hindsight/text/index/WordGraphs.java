@@ -35,18 +35,33 @@ import org.apache.lucene.util.fst.OffHeapFSTStore;
  * method).
  */
 final class WordGraphs {
+  private static final String FORWARD = "forward";
+  private static final String BACKWARD = "backward";
+  private static final String OUTLINE = ".outline";
   private static final String REVERSED = "reversed";
   private static final int STEPS_BETWEEN_PAUSES = 64;
 
   /** Both, or none if there are no words. */
   private final List<FST<Object>> graphs = new ArrayList<>();
 
-  private long bytes;
+  /** Opens those in a directory. The caller closes the files that it is given. */
+  WordGraphs(Directory directory, Consumer<Closeable> opened) throws IOException {
+    List<String> files = List.of(directory.listAll());
+    for (String name : List.of(FORWARD, BACKWARD)) {
+      if (files.contains(name + OUTLINE)) {
+        FST.FSTMetadata<Object> metadata;
+        try (IndexInput in = directory.openInput(name + OUTLINE, IOContext.READONCE)) {
+          metadata = FST.readMetadata(in, NoOutputs.getSingleton());
+        }
+        IndexInput in = directory.openInput(name, IOContext.DEFAULT);
+        opened.accept(in);
+        graphs.add(FST.fromFSTReader(metadata, new OffHeapFSTStore(in, 0, metadata)));
+      }
+    }
+  }
 
-  /** Writes them. The caller closes the files that it is given. */
-  WordGraphs(Terms words, Directory directory, long bufferMib, Consumer<Closeable> opened)
-      throws IOException {
-    add(words.iterator(), directory, bufferMib, opened);
+  static void write(Terms words, Directory directory, long bufferMib) throws IOException {
+    write(FORWARD, words.iterator(), directory, bufferMib);
     OfflineSorter sorter =
         new OfflineSorter(
             directory,
@@ -60,7 +75,7 @@ final class WordGraphs {
     String sorted = sorter.sort(writeReversed(words.iterator(), directory));
     try (var reversed =
         new OfflineSorter.ByteSequencesReader(directory.openChecksumInput(sorted), sorted)) {
-      add(reversed, directory, bufferMib, opened);
+      write(BACKWARD, reversed, directory, bufferMib);
     }
     IOUtils.deleteFiles(directory, List.of(REVERSED, sorted));
   }
@@ -81,10 +96,8 @@ final class WordGraphs {
     return new StringBuilder(word).reverse().toString();
   }
 
-  private void add(
-      BytesRefIterator words, Directory directory, long bufferMib, Consumer<Closeable> opened)
-      throws IOException {
-    String name = "graph" + graphs.size();
+  private static void write(
+      String name, BytesRefIterator words, Directory directory, long bufferMib) throws IOException {
     NoOutputs outputs = NoOutputs.getSingleton();
     FST.FSTMetadata<Object> metadata;
     try (IndexOutput out = directory.createOutput(name, IOContext.DEFAULT)) {
@@ -101,15 +114,10 @@ final class WordGraphs {
       metadata = compiler.compile();
     }
     if (metadata != null) {
-      IndexInput in = directory.openInput(name, IOContext.DEFAULT);
-      opened.accept(in);
-      graphs.add(FST.fromFSTReader(metadata, new OffHeapFSTStore(in, 0, metadata)));
-      bytes += in.length();
+      try (IndexOutput out = directory.createOutput(name + OUTLINE, IOContext.DEFAULT)) {
+        metadata.save(out);
+      }
     }
-  }
-
-  long bytes() {
-    return bytes;
   }
 
   /** The words that are near enough, in order, each with its edits. */

@@ -14,6 +14,7 @@ import dev.hindsight.text.Search;
 import dev.hindsight.text.Substrings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -76,6 +78,11 @@ class TextIndexesTest {
     }
 
     @Override
+    public boolean has(int id) {
+      return byId.containsKey(id);
+    }
+
+    @Override
     public long triples(IndexScope scope) {
       return byId.size();
     }
@@ -96,7 +103,7 @@ class TextIndexesTest {
   private final Random random = new Random(Long.getLong("seed", 1));
   private final RandomTexts texts = new RandomTexts(random);
   private final Labels labels = new Labels();
-  private final TextIndexes indexes = new TextIndexes(labels);
+  private TextIndexes indexes = new TextIndexes(labels);
   private final ExecutorService threads = Executors.newCachedThreadPool();
   @TempDir Path folder;
 
@@ -136,6 +143,63 @@ class TextIndexesTest {
       narrowed += compare();
     }
     assertTrue(narrowed > 600, "too few searches used the index: " + narrowed);
+  }
+
+  /** Ends the indexes as a process would, and gives the terms that their successors have read. */
+  private long restart() throws IOException {
+    indexes.stop();
+    indexes = new TextIndexes(labels);
+    AtomicLong reads = new AtomicLong();
+    labels.onRead = reads::incrementAndGet;
+    indexes.restore(folder.resolve("saved"), Runnable::run);
+    labels.onRead = () -> {};
+    assertEquals(1, indexes.totals().ready());
+    assertEquals(labels.byId.size(), indexes.totals().terms());
+    IntStream.range(0, 5).forEach(_ -> compare());
+    return reads.get();
+  }
+
+  @Test
+  void aSavedIndexIsOnlyCheckedAndGetsWhatCameSince() throws IOException {
+    IntStream.range(0, 30_000)
+        .forEach(it -> labels.intern(Term.string("a label that is too long for the heap " + it)));
+    build(1_000);
+    indexes.save(folder.resolve("saved"));
+    int saved = labels.byId.size();
+    assertEquals(saved, restart());
+    draw(200);
+    assertTrue(restart() < saved + 2_000);
+  }
+
+  @Test
+  void aDamagedFileCostsOnlyTime() throws IOException {
+    build(400);
+    for (int round = 0; round < 16; round++) {
+      indexes.save(folder.resolve("saved"));
+      Path file = new SavedIndexes(folder.resolve("saved")).list().get(LABEL).getFirst();
+      byte[] bytes = Files.readAllBytes(file);
+      int place = random.nextInt(round % 4 == 0 ? 400 : bytes.length);
+      bytes[place] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      Files.write(file, round % 3 == 0 ? Arrays.copyOf(bytes, place) : bytes);
+      restart();
+    }
+  }
+
+  @Test
+  void aSavedIndexOfOtherTermsIsNotUsed() throws IOException {
+    build(400);
+    indexes.save(folder.resolve("saved"));
+    Term other = Term.string("zebrawood");
+    labels.ids.remove(labels.byId.put(17, other));
+    labels.ids.put(other, 17);
+    restart();
+    try (IndexSnapshot index = indexes.snapshot(LABEL, 7)) {
+      assertEquals(Set.of(other), read(index.best(Search.of(other), 5, _ -> 1, FREE)));
+    }
+
+    indexes.save(folder.resolve("saved"));
+    labels.ids.remove(labels.byId.remove(labels.byId.size()));
+    restart();
   }
 
   @Test

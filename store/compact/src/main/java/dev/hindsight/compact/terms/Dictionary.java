@@ -55,6 +55,13 @@ public final class Dictionary {
     return new Snapshot(known, added.count());
   }
 
+  /** Whether an id stands for a term. */
+  public boolean has(int id) {
+    return id >= FIRST_ADDED
+        ? id - FIRST_ADDED < added.count() && added.isUsed(id - FIRST_ADDED)
+        : id > 0 && id < later.nextId();
+  }
+
   /** A term's id, or 0 if it has none. */
   public int find(Term term) {
     return idOf(term, false);
