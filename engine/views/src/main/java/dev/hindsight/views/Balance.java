@@ -42,12 +42,13 @@ final class Balance {
     return creditNanos.get() >= 0;
   }
 
-  void filled(long nanos) {
+  /** A fill that was made {@code ahead} of any query neither buys time nor is charged. */
+  void filled(long nanos, boolean ahead) {
     for (Totals totals : books) {
       totals.fills.increment();
       totals.fillNanos.add(nanos);
     }
-    credit(nanos);
+    credit(ahead ? 0 : nanos);
   }
 
   /** Takes back what a fill bought, and half as much again for what it took beyond a plain run. */

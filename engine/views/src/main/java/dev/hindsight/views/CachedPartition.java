@@ -3,14 +3,23 @@ package dev.hindsight.views;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
 import dev.hindsight.core.Time;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A partition, and what it is worth. */
 final class CachedPartition {
   final List<Term> key;
+
+  /** Those of the query that it was filled for. */
+  final Term[] parameters;
+
   final Partition partition;
   final long fillNanos;
+
+  /** Whether it was filled before any query came for it. */
+  final boolean ahead;
+
   volatile long bytes;
   volatile long readAtNanos = Time.nanos();
   volatile int hits;
@@ -20,7 +29,10 @@ final class CachedPartition {
 
   Term[] rowsFor = {};
 
-  CachedPartition(List<Term> key, Partition partition, long fillNanos) {
+  CachedPartition(
+      List<Term> key, Term[] parameters, Partition partition, long fillNanos, boolean ahead) {
+    this.parameters = parameters;
+    this.ahead = ahead;
     this.key = key;
     this.partition = partition;
     this.fillNanos = fillNanos;
@@ -37,6 +49,7 @@ final class CachedPartition {
   long weigh() {
     return 200
         + Terms.bytesHeldBy(key)
+        + Terms.bytesHeldBy(Arrays.asList(parameters))
         + partition.bytes()
         + (rows == null ? 0 : rows.packed().bytes().length);
   }

@@ -154,7 +154,8 @@ final class Fills {
               query.parameters(),
               mostFillMicros(query.like()),
               growth),
-          filled);
+          filled,
+          false);
       boolean alone = filled.keySet().containsAll(keys);
       Rows rows = alone ? lead.ownStep(() -> reading.apply(filled)) : null;
       keep(filled, query.catalog());
@@ -189,10 +190,10 @@ final class Fills {
   }
 
   private void fillMissing(
-      List<List<Term>> keys, Runner runner, Map<List<Term>, CachedPartition> into) {
+      List<List<Term>> keys, Runner runner, Map<List<Term>, CachedPartition> into, boolean ahead) {
     for (List<Term> key : keys) {
       if (!partitions.byKey().containsKey(key) && !into.containsKey(key)) {
-        into.put(key, fill(key, runner));
+        into.put(key, fill(key, runner, ahead));
       }
     }
   }
@@ -215,26 +216,16 @@ final class Fills {
       haste.close();
       return;
     }
-    Query query = maintenance.atLatest(LATE_FILL_MILLIS).like();
-    SharedWork<List<Term>>.Lead lead = fills.lead(missing, query);
+    SharedWork<List<Term>>.Lead lead = leadForNoRequest(missing);
     var _ =
         Fiber.start(
             loop,
             () -> {
               Fiber.join(new ClientShare(client));
               Fiber.keepPace(pace);
-              try (lead;
-                  haste;
-                  Growth growth = new Growth(context)) {
+              try (haste) {
                 haste.tryHasten();
-                Map<List<Term>, CachedPartition> filled = new HashMap<>();
-                fillMissing(
-                    keys,
-                    new Runner(context.engine(), lead.query(), parameters).charging(growth),
-                    filled);
-                keep(filled, query.catalog());
-              } catch (HindsightException _) {
-                failed(missing, Fiber.computingNanos());
+                fillForNoRequest(keys, parameters, lead, missing, false);
               } finally {
                 fillingLate.remove(missing);
               }
@@ -242,12 +233,45 @@ final class Fills {
             });
   }
 
+  /** Fills partitions that no query has come for yet, unless one has since. In a fiber. */
+  void fillAhead(List<List<Term>> keys, Term[] parameters) {
+    List<Term> missing = partitions.firstMissing(keys);
+    if (missing != null && !isResting(missing) && !fills.isUnderWay(missing)) {
+      fillForNoRequest(keys, parameters, leadForNoRequest(missing), missing, true);
+    }
+  }
+
+  private SharedWork<List<Term>>.Lead leadForNoRequest(List<Term> key) {
+    return fills.lead(key, maintenance.atLatest(LATE_FILL_MILLIS).like());
+  }
+
+  /** Once a query waits for it, it may go before other heavy work. */
+  private void fillForNoRequest(
+      List<List<Term>> keys,
+      Term[] parameters,
+      SharedWork<List<Term>>.Lead lead,
+      List<Term> missing,
+      boolean ahead) {
+    long start = Fiber.computingNanos();
+    try (lead;
+        PriorityBoost.Claim haste = context.priorityBoost().claim();
+        Growth growth = new Growth(context)) {
+      Query query = lead.query(haste::tryHasten);
+      Map<List<Term>, CachedPartition> filled = new HashMap<>();
+      fillMissing(
+          keys, new Runner(context.engine(), query, parameters).charging(growth), filled, ahead);
+      keep(filled, query.catalog());
+    } catch (HindsightException _) {
+      failed(missing, Fiber.computingNanos() - start);
+    }
+  }
+
   private void keep(Map<List<Term>, CachedPartition> filled, Catalog filledAt) {
     maintenance.keep(filled, filledAt);
     filled.keySet().forEach(key -> wanted.remove(key.hashCode()));
   }
 
-  private CachedPartition fill(List<Term> key, Runner query) {
+  private CachedPartition fill(List<Term> key, Runner query, boolean ahead) {
     long start = Fiber.computingNanos();
     long[] booked = {0};
     Runner runner = query;
@@ -270,7 +294,7 @@ final class Fills {
                   booked[0] = bytes;
                 });
     long nanos = Fiber.computingNanos() - start;
-    balance.filled(nanos);
-    return new CachedPartition(key, partition, nanos);
+    balance.filled(nanos, ahead);
+    return new CachedPartition(key, query.parameters(), partition, nanos, ahead);
   }
 }

@@ -27,6 +27,7 @@ final class HeavyShape {
   private final Map<Integer, Backoff> rests = new ConcurrentHashMap<>();
   private final LongAdder heavyNanos = new LongAdder();
   private final AtomicInteger heavyRuns = new AtomicInteger();
+  private volatile boolean expected;
   private volatile long askedAtNanos = Time.nanos();
 
   /**
@@ -72,6 +73,12 @@ final class HeavyShape {
     hear(query);
   }
 
+  /** Hears of a query that views answered in an earlier process, which is proof enough. */
+  void expect(Query query) {
+    expected = true;
+    hear(query);
+  }
+
   @Nullable Rewrite rewrite() {
     return state.rewrite;
   }
@@ -106,11 +113,11 @@ final class HeavyShape {
   /** Whether one more heavy run would give it views, if it has none. It counts as being asked. */
   boolean isNearlyProven() {
     askedAtNanos = Time.nanos();
-    return heavyRuns() + 1 >= context.settings().heavyRuns();
+    return expected || heavyRuns() + 1 >= context.settings().heavyRuns();
   }
 
   private boolean isProven() {
-    return heavyRuns() >= context.settings().heavyRuns();
+    return expected || heavyRuns() >= context.settings().heavyRuns();
   }
 
   /** A store that is out of service may have writes that no copy has heard of. */

@@ -85,7 +85,7 @@ final class Partitions {
       partitionBytes.addAndGet(-cached.bytes);
     }
     heldFillNanos.addAndGet(-cached.fillNanos);
-    if (cached.hits == 0) {
+    if (cached.hits == 0 && !cached.ahead) {
       balance.wasted(cached.fillNanos);
     }
     return cached.bytes;

@@ -119,6 +119,21 @@ final class Rewrite {
     return !keepsNothing() && ready(query).size() == definitions.size();
   }
 
+  /** The partitions that a query would read. Their views are made if they are missing. */
+  List<FillsAhead.Wanted> wantedBy(Query query) {
+    Term[] parameters = parametersOf(query);
+    Runner runner = new Runner(context.engine(), query, parameters);
+    List<FillsAhead.Wanted> wanted = new ArrayList<>();
+    for (int i = 0; i < definitions.size() && views.size() < MOST_VIEWS; i++) {
+      Definition definition = definitions.get(i);
+      View view =
+          views.computeIfAbsent(
+              key(i, query, parameters), _ -> new View(definition, context, log, runner));
+      wanted.add(new FillsAhead.Wanted(view, definition.keys(parameters), parameters));
+    }
+    return wanted;
+  }
+
   /** Waits for the fills under way that a query would read, and says whether there were any. */
   boolean awaitFills(Query query) {
     Term[] parameters = parametersOf(query);

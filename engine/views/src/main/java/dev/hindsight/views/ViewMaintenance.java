@@ -7,10 +7,12 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.wire.Fiber;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,9 @@ final class ViewMaintenance {
   /** An older query runs by itself: all others would wait for the way there and back. */
   private static final int MOST_VERSIONS_BACK = 2048;
 
+  /** What is remembered of a partition that was dropped because it could not follow a change. */
+  record Emptied(List<Term> key, Term[] parameters, long readAtNanos) {}
+
   private final Definition definition;
   private final ViewContext context;
   private final RecentChanges log;
@@ -34,6 +39,7 @@ final class ViewMaintenance {
   private final Partitions partitions;
   private final Balance balance;
   private final FiberMutex fiberMutex = new FiberMutex();
+  private final AtomicReference<List<Emptied>> emptied = new AtomicReference<>(List.of());
   private volatile Catalog at;
   private volatile long movedAtNanos = Time.nanos();
 
@@ -117,7 +123,30 @@ final class ViewMaintenance {
     return true;
   }
 
+  /**
+   * The partitions that a change has emptied and that were read since a time, the latest first. It
+   * gives each once, and none before the serving copy has that change.
+   */
+  List<Emptied> takeEmptied(long sinceNanos) {
+    if (emptied.get().isEmpty() || !isCopied(log.latest())) {
+      return List.of();
+    }
+    return emptied.getAndSet(List.of()).stream()
+        .filter(each -> each.readAtNanos - sinceNanos > 0)
+        .sorted(Comparator.comparingLong(each -> sinceNanos - each.readAtNanos))
+        .toList();
+  }
+
+  /** A partition that nobody has read since its fill is not worth another. */
   private void reset() {
+    List<Emptied> read =
+        partitions.all().stream()
+            .filter(cached -> cached.hits > 0)
+            .map(cached -> new Emptied(cached.key, cached.parameters, cached.readAtNanos))
+            .toList();
+    if (!read.isEmpty()) {
+      emptied.set(read);
+    }
     partitions.byKey().values().forEach(partitions::drop);
     balance.reset();
   }

@@ -60,6 +60,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
 
   private final QueryRunner next;
   private final ViewContext context;
+  private final FillsAhead ahead = new FillsAhead();
   private final LongAdder dropped = new LongAdder();
   private final AtomicBoolean ticking = new AtomicBoolean();
   private volatile @Nullable Era era;
@@ -160,6 +161,14 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   }
 
   private void noteHeavy(Era now, Query query, long nanos) {
+    HeavyShape shape = notice(now, query);
+    if (shape != null) {
+      shape.ranHeavily(query, nanos);
+    }
+  }
+
+  /** Null if the shape can have no view, or there is no room for it. */
+  private @Nullable HeavyShape notice(Era now, Query query) {
     HeavyShape shape = now.shapes.get(query.shape().id());
     if (shape == null
         && now.shapes.size() < MOST_SHAPES
@@ -172,8 +181,34 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     }
     if (shape != null) {
       anyKept = true;
-      shape.ranHeavily(query, nanos);
     }
+    return shape;
+  }
+
+  /**
+   * Has views filled, from the next tick on and in this order, for queries that views answered in
+   * an earlier process. None of them is run or counted.
+   */
+  public void expect(List<Query> queries) {
+    Era now = requireNonNull(era);
+    // All are heard first, since each constant that is seen to vary makes other views.
+    for (Query query : queries) {
+      HeavyShape shape = isOpenToViews(query) ? notice(now, query) : null;
+      if (shape != null) {
+        shape.expect(query);
+      }
+    }
+    for (Query query : queries) {
+      Rewrite rewrite = rewriteFor(query);
+      if (rewrite != null) {
+        rewrite.wantedBy(query).forEach(ahead::add);
+      }
+    }
+  }
+
+  /** Whether partitions that no query has come for yet are being filled, or are about to be. */
+  public boolean isFillingAhead() {
+    return ahead.isBusy();
   }
 
   /**
@@ -231,10 +266,22 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
       weigh();
       shed(bytes - context.settings().limitBytes());
       MemoryAccount.PROCESS.trimCaches();
+      ahead.start(view -> hasRoomAhead() && isHeld(view));
       return true;
     } finally {
       ticking.set(false);
     }
+  }
+
+  /** A guess must not push out what queries have asked for. */
+  private boolean hasRoomAhead() {
+    return bytes() < context.settings().limitBytes() / 4 * 3;
+  }
+
+  private boolean isHeld(View view) {
+    HeavyShape shape = shapeOf(view.maintenance().atLatest(0).like());
+    Rewrite rewrite = shape == null ? null : shape.rewrite();
+    return rewrite != null && rewrite.views().contains(view);
   }
 
   private void tend(Held held, long time) {
@@ -251,6 +298,9 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
           .forEach(view.partitions()::drop);
     }
     view.maintenance().keepUp(TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS));
+    view.maintenance().takeEmptied(time - NEVER_USED_NANOS).stream()
+        .map(cached -> new FillsAhead.Wanted(view, List.of(cached.key()), cached.parameters()))
+        .forEach(ahead::add);
   }
 
   private void drop(Held held, boolean atFault) {

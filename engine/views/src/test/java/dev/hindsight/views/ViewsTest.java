@@ -78,6 +78,44 @@ final class ViewsTest {
   }
 
   @Test
+  void aLoadRefillsThePartitionsThatWereReadAndNoOthers() {
+    String text = "SELECT (COUNT(*) AS ?n) { ?r :drug :%s }";
+    insert(quad(0, "r", "drug", iri("d")));
+    List.of("d", "e", "d", "f").forEach(drug -> federation.ask(text.formatted(drug)));
+    keep(text.formatted("d"));
+    keep(text.formatted("e"));
+    for (long expected : new long[] {2, 1}) {
+      long fills = federation.metric("view_fills_total");
+      federation.write(0, List.of(quad(0, "new" + expected, "drug", iri("d"))), true, true);
+      tickUntilFilled(fills + expected);
+      assertEquals(rowOf(Term.integer(4 - expected)), kept(text.formatted("d")));
+      assertEquals(fills + expected, federation.metric("view_fills_total"));
+    }
+  }
+
+  @Test
+  void queriesThatAreExpectedFindTheirPartitionsFilled() {
+    String text = "SELECT (COUNT(*) AS ?n) { ?r :drug :%s }";
+    insert(quad(0, "r", "drug", iri("d")));
+    federation.views.expect(
+        Stream.of("d", "e")
+            .map(drug -> federation.query(text.formatted(drug), federation.stores.catalog(), -1))
+            .toList());
+    tickUntilFilled(2);
+    assertEquals(0, federation.metric("view_answers_total"));
+    insert(quad(0, "s", "drug", iri("d")));
+    assertEquals(rowOf(Term.integer(2)), kept(text.formatted("d")));
+    assertEquals(rowOf(Term.integer(0)), kept(text.formatted("e")));
+  }
+
+  private void tickUntilFilled(long fills) {
+    while (federation.metric("view_fills_total") < fills || federation.views.isFillingAhead()) {
+      Fiber.await(Fiber.start(federation.stores.loops().next(), federation.views::tick));
+      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(10));
+    }
+  }
+
+  @Test
   void aClearCountsThoughTheCatalogHasSinceForgottenItsPredicate() {
     insert(quad(0, "r", "drug", iri("d")), quad(0, "r", "other", iri("d")));
     keep(COUNT);
