@@ -117,7 +117,7 @@ public final class Main {
             .toList();
     (named.isEmpty() ? COMMANDS : named).forEach(line::addSubcommand);
     if (named.contains(BenchCommand.class)) {
-      // With it, 'bench failover' restarts the nodes that it kills.
+      // With it, 'bench failover' and 'bench restart' start the nodes that they kill.
       line.addSubcommand(ClusterCommand.class);
     }
     int status =

@@ -62,6 +62,7 @@ import picocli.CommandLine.Spec;
       ContentionCommand.class,
       OutageCommand.class,
       FailoverCommand.class,
+      RestartCommand.class,
       SurgeCommand.class,
       HeavyCommand.class
     })

@@ -7,6 +7,7 @@ import dev.hindsight.bench.scenario.Failover;
 import dev.hindsight.bench.scenario.Targets;
 import java.io.IOException;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -18,11 +19,7 @@ final class FailoverCommand extends StressCommand {
   @Option(names = "--rate", required = true, description = "Queries a second: 70%% of goodput.")
   double rate;
 
-  @Option(
-      names = "--dir",
-      required = true,
-      description = "The cluster's folder, for 'cluster up' after each kill.")
-  String folder = "";
+  @Mixin LocalClusterOption local = new LocalClusterOption();
 
   @Option(
       names = "--settle",
@@ -39,8 +36,6 @@ final class FailoverCommand extends StressCommand {
   }
 
   private void cluster(String verb) {
-    if (requireNonNull(spec).root().commandLine().execute("cluster", verb, "--dir", folder) != 0) {
-      throw new IllegalArgumentException("'cluster " + verb + "' failed in " + folder);
-    }
+    local.run(requireNonNull(spec), verb);
   }
 }
