@@ -24,6 +24,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Layouts](layouts.md) | Which roles share a machine: ledger members have their own from 10 machines, replicas from 100, and gateways take the rest. |
 | [Scale](scale.md) | In a large cluster, relays read the ledger for the gateways, and cells keep requests to replicas among few machines. |
 | [One core](one-core.md) | Gateways run on G1 with huge pages, bound their TLS handshakes, and warm up before they are ready. |
+| [Warming up on real queries](warming-up.md) | A gateway replays a sample of its queries on a second set of its parts. Text indexes are saved with a fingerprint, and views refill ahead. |
 | [Many cores](many-cores.md) | On a large machine, gateways keep their loops, start with a larger heap and inline as usual. |
 | [What survives a collection](survivors.md) | New terms, a copy's states and shared fan-outs lie in arrays, and folds reuse their buffers. Pauses fell by a third, not to 5 ms. |
 | [48 machines of one core](small-machines.md) | A relay for seven gateways, a smaller heap, and builds that read ahead. |

@@ -1,5 +1,7 @@
 # What a query costs a gateway, and the tail on one core
 
+*Its rehearsal is superseded by [warming up on real queries](warming-up.md).*
+
 *Superseded for gateways of over eight loops by [goodput on 32 cores](goodput.md).*
 
 ## The problem

@@ -23,6 +23,7 @@ public enum Service {
   SHARDING,
   SHAPES,
   HIGH_WATER,
+  QUERY_SAMPLE,
   QUERY_HISTORY,
   TABLES,
   SOURCES;

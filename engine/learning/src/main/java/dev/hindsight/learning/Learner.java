@@ -137,8 +137,22 @@ public final class Learner implements QueryRunner, AutoCloseable {
       List<String> gateways) {
     Learner learner = new Learner(engine, network, loops, snapshots, planners, gateways);
     network.serve(Service.GUARD, learner::hearFromGateway);
-    learner.thread.scheduleWithFixedDelay(learner::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
-    return learner;
+    return learner.ticking();
+  }
+
+  /** Starts one that neither tells any other node anything, nor hears from one. */
+  public static Learner startAlone(
+      QueryEngine engine,
+      Network network,
+      EventExecutorGroup loops,
+      Supplier<CompletableFuture<Catalog>> snapshots) {
+    return new Learner(engine, network, loops, snapshots, List.of(), List.of(network.self()))
+        .ticking();
+  }
+
+  private Learner ticking() {
+    thread.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    return this;
   }
 
   @Override

@@ -92,6 +92,17 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     return maintenance.isWanted();
   }
 
+  /** Has a copy built, as a query would. */
+  public void prepare() {
+    maintenance.asked();
+  }
+
+  /** Whether it has no copy, and is building one or would look into that if a query came. */
+  public boolean isAwaited() {
+    // In this order, a copy that is put in service meanwhile is seen.
+    return (!maintenance.isWanted() || held.next() != null) && held.current() == null;
+  }
+
   public Sizes sizes() {
     return held.sizes();
   }

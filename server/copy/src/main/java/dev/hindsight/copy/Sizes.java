@@ -64,6 +64,18 @@ public final class Sizes {
 
   private CopyScope measuredScope = CopyScope.NOTHING;
 
+  private long countedEpoch = -1;
+  private long countedTriples;
+
+  /** About how many triples a cluster has. It counts them once for each statistics epoch. */
+  public synchronized long triples(Catalog catalog) {
+    if (catalog.statisticsEpoch() != countedEpoch) {
+      countedEpoch = catalog.statisticsEpoch();
+      countedTriples = catalog.summary().predicates().stream().mapToLong(catalog::triples).sum();
+    }
+    return countedTriples;
+  }
+
   /** For one predicate of one store, before any has been measured. */
   public static double estimate(Catalog catalog, int store, Term predicate) {
     Counts counts = catalog.counts(store, predicate);

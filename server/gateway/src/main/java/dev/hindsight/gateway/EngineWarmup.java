@@ -4,9 +4,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Lookups;
-import dev.hindsight.gateway.results.Answer;
-import dev.hindsight.gateway.results.Format;
-import dev.hindsight.gateway.results.SolutionAnswer;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
@@ -61,15 +58,6 @@ final class EngineWarmup {
       Queries.parseUpdate(PREFIX + "DELETE { ?a :p ?b } INSERT { ?a :p 1 } WHERE { ?a :p ?b }");
       DataUpdates.parse(PREFIX + "INSERT DATA { GRAPH :g { :s :p 1 } }", Term.iri("urn:none"));
     }
-    JitWarmup.hold(
-        PREFIX + QUERIES.getLast().formatted(0),
-        (exchange, text) -> {
-          ParsedQuery parsed = Queries.parse(text, null);
-          Answer answer =
-              new SolutionAnswer(exchange, Format.chosenBy(exchange, false), parsed.variables());
-          answer(engine, parsed, answer);
-          answer.finish();
-        });
     done = true;
   }
 

@@ -3,8 +3,6 @@ package dev.hindsight.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.CommitRecord;
-import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.copy.ServingCopies;
 import dev.hindsight.copy.placement.Demands;
 import dev.hindsight.copy.placement.Membership;
@@ -12,13 +10,11 @@ import dev.hindsight.copy.placement.Reporter;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
-import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.AccessChangeFeed;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Policies;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Thresholds;
-import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.HandoverLease;
@@ -53,12 +49,15 @@ import dev.hindsight.gateway.sources.Refresher;
 import dev.hindsight.gateway.sources.Source;
 import dev.hindsight.gateway.sources.StatusBoard;
 import dev.hindsight.gateway.waiting.WaitingReads;
+import dev.hindsight.gateway.warmup.QuerySampler;
+import dev.hindsight.gateway.warmup.SampleExchange;
+import dev.hindsight.gateway.warmup.ViewFiller;
+import dev.hindsight.gateway.warmup.Warmup;
+import dev.hindsight.gateway.warmup.WarmupSettings;
 import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
-import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.cache.ResultCache;
-import dev.hindsight.query.prune.KeyFilters;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.views.ViewSettings;
 import dev.hindsight.views.Views;
@@ -80,8 +79,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** A running gateway. */
@@ -92,6 +91,8 @@ public final class Gateway implements AutoCloseable {
   private static final Duration DRAIN_LIMIT = Duration.ofSeconds(60);
   private static final long CERTIFICATE_CHECK_SECONDS = 1;
   private static final long KEY_CHECK_SECONDS = 2;
+  private static final long SAMPLE_CHECK_SECONDS = 1;
+  private static final String SAMPLE_FILE = "queries";
 
   private final ScheduledExecutorService chores =
       Executors.newScheduledThreadPool(
@@ -117,6 +118,8 @@ public final class Gateway implements AutoCloseable {
   private final AuditLog audit;
   private final QueryHistory history;
   private final Probes probes;
+  private final QuerySampler sampler;
+  private final Warmup.Host warmupHost;
   private final Router router;
   private final StrayGraphs strays;
   private final Refresher refresher;
@@ -179,7 +182,7 @@ public final class Gateway implements AutoCloseable {
     results.reportHitsTo(learner::countCached);
     Views views = new Views(results, engine, learner::predictedMicros, ViewSettings.DEFAULT);
     views.reportAnswersTo(learner::countCached);
-    keepCurrent(engine.keyFilters(), results, views, admission.writes(), ledger);
+    ledger.listen(new CacheFeed(engine.keyFilters(), results, views, admission.writes()));
     Callers callers =
         new Callers(
             ledger,
@@ -274,6 +277,9 @@ public final class Gateway implements AutoCloseable {
     strays = new StrayGraphs(backend, network.loops().next(), chores, place);
     probes.unreadyWhile(strays::holdsBack);
     probes.unreadyWhile(callers::isNotingRoot);
+    sampler =
+        new QuerySampler(
+            settings.scratch().resolve(SAMPLE_FILE), settings.copies()::uncopiedStores);
     router =
         new Router(
             backend,
@@ -294,7 +300,25 @@ public final class Gateway implements AutoCloseable {
             news,
             waits,
             new HistoryRoutes(network, gateways, history, workers),
+            sampler,
             settings.graphBase());
+    warmupHost =
+        new Warmup.Host(
+            ledger,
+            copies,
+            new SampleExchange(network, ledger, gateways, sampler, workers),
+            new ViewFiller(views, ledger, copies),
+            (int) StreamSupport.stream(network.loops().spliterator(), false).count(),
+            router::dataRequests,
+            () -> running.size() > 0,
+            () ->
+                new ReplayServer(
+                    settings,
+                    network,
+                    backend,
+                    policies,
+                    router,
+                    certificate == null ? null : certificate.loaded()));
     try {
       server =
           new HttpServer(
@@ -325,6 +349,11 @@ public final class Gateway implements AutoCloseable {
         TimeUnit.MILLISECONDS);
     chores.scheduleWithFixedDelay(
         history::save, QueryHistory.SAVE_SECONDS, QueryHistory.SAVE_SECONDS, TimeUnit.SECONDS);
+    chores.scheduleWithFixedDelay(
+        () -> Optional.ofNullable(ledger.latest()).ifPresent(sampler::tend),
+        SAMPLE_CHECK_SECONDS,
+        SAMPLE_CHECK_SECONDS,
+        TimeUnit.SECONDS);
     Recounts recounts = writer.recounts(place);
     chores.scheduleWithFixedDelay(
         () -> Optional.ofNullable(ledger.latest()).ifPresent(recounts::round),
@@ -358,53 +387,6 @@ public final class Gateway implements AutoCloseable {
     return new Gateway(settings, network, ledger, planners, gateways, nodeDirectory);
   }
 
-  private static void keepCurrent(
-      KeyFilters filters, ResultCache results, Views views, WriteGate writes, LedgerClient ledger) {
-    ledger.listen(
-        new CommitListener() {
-          @Override
-          public void changed(dev.hindsight.catalog.Change change, Catalog after) {
-            filters.changed(change, after);
-            if (change instanceof dev.hindsight.catalog.Change.RaiseLevel) {
-              // Replicas of the last release may have answered by other rules.
-              results.jumped(after);
-              views.jumped(after);
-            } else {
-              results.changed(change, after);
-              views.changed(change, after);
-            }
-
-            if (change instanceof CommitRecord record) {
-              writes.heard(record, Time.nanos());
-            }
-          }
-
-          @Override
-          public void changedVaguely(CommitRecord record, Catalog after) {
-            changedWholly(record, after);
-          }
-
-          @Override
-          public void dropped(LayoutChange.DropStore change, Catalog after) {
-            changedWholly(change, after);
-          }
-
-          // Results and views know their stores, so those of all others are kept.
-          private void changedWholly(dev.hindsight.catalog.Change change, Catalog after) {
-            filters.jumped(after);
-            results.changed(change, after);
-            views.changed(change, after);
-          }
-
-          @Override
-          public void jumped(Catalog after) {
-            filters.jumped(after);
-            results.jumped(after);
-            views.jumped(after);
-          }
-        });
-  }
-
   private static InetSocketAddress checkedAddress(GatewaySettings settings) {
     Address.Tcp address = new Address.Tcp(settings.host(), settings.port());
     if (settings.rootTokenHash() == null && !address.isLoopback()) {
@@ -419,16 +401,6 @@ public final class Gateway implements AutoCloseable {
     return server.port();
   }
 
-  /** How many requests have come, other than probes. */
-  public long requests() {
-    return router.dataRequests();
-  }
-
-  /** Whether a query, an update or a load is running. */
-  public boolean isWorking() {
-    return running.size() > 0;
-  }
-
   /** How many requests run or wait in its lanes. */
   public int admitted() {
     return Stream.of(Admission.Kind.values())
@@ -436,23 +408,19 @@ public final class Gateway implements AutoCloseable {
         .sum();
   }
 
-  /** Has the serving copy built, as a query would. */
-  public void prepareCopy() {
-    Optional.ofNullable(ledger.latest()).ifPresent(copies::at);
-  }
-
   /** Whether it is still looking for graphs that an earlier release left without a home. */
   public boolean isRepairing() {
     return strays.holdsBack();
   }
 
-  public boolean isBuildingCopy() {
-    return copies.status().building() != null;
-  }
-
-  /** Fails readiness while it is warming up. It answers what it is sent all the same. */
-  public void unreadyWhile(BooleanSupplier warming) {
-    probes.unreadyWhile(warming);
+  /**
+   * Starts to warm up, and fails readiness while that holds it back. It answers what it is sent all
+   * the same. The caller closes the result before the gateway.
+   */
+  public Warmup warmUp(WarmupSettings settings) {
+    Warmup warmup = Warmup.start(warmupHost, settings);
+    probes.unreadyWhile(warmup::holdsBack);
+    return warmup;
   }
 
   public AuditLog audit() {
@@ -473,6 +441,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+    Optional.ofNullable(ledger.latest()).ifPresent(sampler::close);
     stopParts();
   }
 

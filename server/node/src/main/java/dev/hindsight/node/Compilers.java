@@ -3,6 +3,7 @@ package dev.hindsight.node;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.Folders;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -16,14 +17,18 @@ final class Compilers {
   private Compilers() {}
 
   /** Lets requests go first. */
-  static void giveWay() throws IOException {
+  static void giveWay() {
     if (!Background.givesWay()) {
       return;
     }
-    for (Path thread : Folders.list(Path.of("/proc/self/task"))) {
-      if (nameOf(thread).matches("(?s)(C2 Compiler|G1 Conc|ZWorker).*")) {
-        Background.lower(Integer.parseInt(String.valueOf(thread.getFileName())));
+    try {
+      for (Path thread : Folders.list(Path.of("/proc/self/task"))) {
+        if (nameOf(thread).matches("(?s)(C2 Compiler|G1 Conc|ZWorker).*")) {
+          Background.lower(Integer.parseInt(String.valueOf(thread.getFileName())));
+        }
       }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 

@@ -7,6 +7,7 @@ import dev.hindsight.copy.SegmentService;
 import dev.hindsight.copy.parts.PartPlacementLoop;
 import dev.hindsight.copy.parts.StoreTables;
 import dev.hindsight.copy.placement.PlacementLoop;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Release;
@@ -14,6 +15,8 @@ import dev.hindsight.core.Time;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.http.HttpServer;
+import dev.hindsight.gateway.warmup.Warmup;
+import dev.hindsight.gateway.warmup.WarmupSettings;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.GatewayWitness;
@@ -78,7 +81,6 @@ public final class Node {
   private static final long REPLICA_HEAP_BYTES = 192 << 20;
 
   private static final String AUDIT_FILE = "audit.jsonl";
-  private static final String STAGE_FOLDER = "rehearsal";
 
   static final String LEDGER_WAIT = "ledger: ";
   static final String REPLICA_WAIT = "replica: ";
@@ -87,8 +89,7 @@ public final class Node {
   /** Where a node runs. */
   enum Venue {
     OWN_MACHINE,
-    LOCAL,
-    STAGE
+    LOCAL
   }
 
   private final ClusterConfig config;
@@ -159,7 +160,7 @@ public final class Node {
     gate.keepNoted();
     Address own = Address.parse(self.address());
     network.listen(own instanceof Address.Tcp tcp ? local(tcp) : own);
-    LedgerClient ledger = connectLedger(data, network, venue);
+    LedgerClient ledger = connectLedger(data, network);
     if (self.has(Role.LEDGER)) {
       startLedger(folder.of(Role.LEDGER), network, venue);
     }
@@ -178,17 +179,9 @@ public final class Node {
     if (self.has(Role.GATEWAY)) {
       Gateway started =
           startGateway(folder.of(Role.GATEWAY), data.resolve(AUDIT_FILE), network, ledger);
-      if (venue != Venue.STAGE) {
-        WarmupRunner warmupRunner =
-            keep(
-                WarmupRunner.start(
-                    started,
-                    ledger,
-                    data.resolve(STAGE_FOLDER),
-                    venue == Venue.OWN_MACHINE,
-                    config.nodes().size()));
-        waits.add(warmupRunner::waits);
-      }
+      // Earlier releases rehearsed there, and may have been killed meanwhile.
+      Folders.deleteOrWarn(data.resolve("rehearsal"));
+      warmUp(started, venue == Venue.OWN_MACHINE);
     }
     Optional<Instant> certificatesEnd =
         config.tls() ? Optional.of(Authority.firstEnd(secrets)) : Optional.empty();
@@ -204,7 +197,7 @@ public final class Node {
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
     AddressWatch watch =
         keep(AddressWatch.start(self, network, ledger, config.namesWith(Role.LEDGER)));
-    if (self.has(Role.PLANNER) && venue != Venue.STAGE) {
+    if (self.has(Role.PLANNER)) {
       startSharding(network, ledger, watch);
     }
     return CompletableFuture.anyOf(watch.displaced(), network.knownLevel().outdated());
@@ -259,10 +252,9 @@ public final class Node {
         listenHost != null ? listenHost : named ? "0.0.0.0" : known.host(), known.port());
   }
 
-  private LedgerClient connectLedger(Path data, NettyNetwork network, Venue venue)
-      throws IOException {
+  private LedgerClient connectLedger(Path data, NettyNetwork network) throws IOException {
     List<String> members = config.namesWith(Role.LEDGER);
-    if (!self.has(Role.GATEWAY) || venue == Venue.STAGE) {
+    if (!self.has(Role.GATEWAY)) {
       return keep(RemoteLedger.connect(network, members, config.relaysOf(self)));
     }
     GatewayWitness witness =
@@ -392,6 +384,20 @@ public final class Node {
     }
     fetchFirstCatalog(network, ledger);
     return gateway;
+  }
+
+  private void warmUp(Gateway started, boolean ownMachine) {
+    Warmup warmup = keep(started.warmUp(WarmupSettings.usual(ownMachine)));
+    waits.add(
+        () ->
+            Stream.ofNullable(
+                    started.isRepairing()
+                        ? "searching stores for graphs after an upgrade; its log says more"
+                        : warmup.holdsBack() ? "warming up" : null)
+                .map(what -> GATEWAY_WAIT + what));
+    if (ownMachine) {
+      warmup.whenWarm(Compilers::giveWay);
+    }
   }
 
   private Stream<String> gatewayWait(@Nullable Catalog latest) {

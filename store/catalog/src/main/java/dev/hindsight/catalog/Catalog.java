@@ -300,6 +300,13 @@ public final class Catalog {
     return statistics.counts(store, asCounted(store, predicate));
   }
 
+  /** About how many triples all stores have of a predicate. */
+  public long triples(Term predicate) {
+    return layout().liveStores().stream()
+        .mapToLong(store -> counts(store.id(), predicate).triples())
+        .sum();
+  }
+
   private Term asCounted(int store, Term predicate) {
     return (summary.concealed() >>> store & 1) == 0 || summary.lists(store, predicate)
         ? predicate

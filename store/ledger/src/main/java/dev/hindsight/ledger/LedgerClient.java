@@ -85,6 +85,11 @@ public interface LedgerClient extends AutoCloseable {
   /** From the next snapshot on, changes are heard within a moment, even if no other is taken. */
   void listen(CommitListener listener);
 
+  /** Has a listener hear nothing more. */
+  default void stopListening(CommitListener listener) {
+    throw new UnsupportedOperationException("this client's listeners last as long as it does");
+  }
+
   /**
    * Changes the layout or a setting, and gives the new version. A refusal is a failure. It waits
    * some seconds for stores that are down, and for new keepers to get the log.

@@ -107,7 +107,7 @@ public final class CallQueries {
   }
 
   /** The snapshot of its latest query, if it has made one. Any thread may ask. */
-  @Nullable Catalog queried() {
+  public @Nullable Catalog queried() {
     return queried;
   }
 

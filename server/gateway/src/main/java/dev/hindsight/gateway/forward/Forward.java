@@ -4,8 +4,6 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.sparql.QueryText;
-import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * A query on its way to a holder. A message is its kind, the query's id, and then this.
@@ -66,10 +64,7 @@ record Forward(
   }
 
   Encoder encode(Encoder out) {
-    out.string(text.text()).string(text.base());
-    out.list(
-        text.bindings().entrySet(), (_, each) -> out.string(each.getKey()).term(each.getValue()));
-    dataset.encode(out);
+    dataset.encode(text.encode(out));
     return out.signed(version)
         .signed(stores)
         .bytes(stamp)
@@ -83,11 +78,7 @@ record Forward(
 
   static Forward decode(Decoder in) {
     return new Forward(
-        new QueryText(
-            in.string(),
-            in.string(),
-            in.list(_ -> Map.entry(in.string(), in.term())).stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))),
+        QueryText.decode(in),
         Dataset.decode(in),
         in.signed(),
         in.signed(),

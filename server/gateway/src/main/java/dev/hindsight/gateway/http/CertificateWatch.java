@@ -34,6 +34,10 @@ public final class CertificateWatch {
     return loaded.context();
   }
 
+  public HttpsFiles.Loaded loaded() {
+    return loaded;
+  }
+
   public Instant end() {
     return loaded.end();
   }

@@ -12,6 +12,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -20,11 +21,25 @@ import java.security.cert.X509Certificate;
 import java.security.interfaces.EdECPublicKey;
 import java.time.Instant;
 import java.util.List;
+import javax.net.ssl.SSLException;
 
 /** PEM files for HTTPS: a certificate chain and its key. */
 public record HttpsFiles(Path certificate, Path key) {
   /** What the files held, ready for use. */
-  public record Loaded(SslContext context, Instant end) {}
+  public record Loaded(SslContext context, X509Certificate own) {
+    public Instant end() {
+      return own.getNotAfter().toInstant();
+    }
+
+    /** For a client in this process, which trusts this certificate alone. */
+    public SslContext clientContext() {
+      try {
+        return trusting(own, providerFor(own));
+      } catch (SSLException unusable) {
+        throw new UncheckedIOException(unusable);
+      }
+    }
+  }
 
   public Loaded load() {
     try {
@@ -44,7 +59,7 @@ public record HttpsFiles(Path certificate, Path key) {
               .sslProvider(providerFor(own))
               .build();
       shakeHands(context, own);
-      return new Loaded(context, own.getNotAfter().toInstant());
+      return new Loaded(context, own);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException unusable) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
@@ -59,15 +74,19 @@ public record HttpsFiles(Path certificate, Path key) {
         : SslProvider.JDK;
   }
 
+  private static SslContext trusting(X509Certificate own, SslProvider provider)
+      throws SSLException {
+    return SslContextBuilder.forClient()
+        .sslProvider(provider)
+        .endpointIdentificationAlgorithm(null)
+        .trustManager(own)
+        .build();
+  }
+
   /** Nothing else notices a key that is not the certificate's, as in the middle of a renewal. */
   private static void shakeHands(SslContext context, X509Certificate own) throws IOException {
     // The native client takes fewer kinds of signature than others do.
-    SslContext trusting =
-        SslContextBuilder.forClient()
-            .sslProvider(SslProvider.JDK)
-            .endpointIdentificationAlgorithm(null)
-            .trustManager(own)
-            .build();
+    SslContext trusting = trusting(own, SslProvider.JDK);
     EmbeddedChannel server = new EmbeddedChannel(context.newHandler(ByteBufAllocator.DEFAULT));
     EmbeddedChannel client = new EmbeddedChannel(trusting.newHandler(ByteBufAllocator.DEFAULT));
     try {

@@ -81,6 +81,11 @@ public final class Metrics {
     this.others = others;
   }
 
+  /** One that nobody is shown. */
+  Metrics unseen() {
+    return new Metrics(admission, readiness, probes, others);
+  }
+
   void record(Route route, Exchange exchange) {
     ErrorCode failure = exchange.failure();
     if (failure == null) {

@@ -14,6 +14,7 @@ import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.waiting.WaitingReads;
+import dev.hindsight.gateway.warmup.QuerySampler;
 import dev.hindsight.gateway.write.FormerWriters;
 import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.gateway.write.StrayGraphs;
@@ -63,6 +64,7 @@ public final class Router implements Consumer<Exchange> {
       AccessChangeFeed news,
       WaitingReads waits,
       HistoryRoutes history,
+      QuerySampler sampler,
       String graphBase) {
     this.backend = backend;
     this.policies = policies;
@@ -75,12 +77,43 @@ public final class Router implements Consumer<Exchange> {
     this.copies = copies;
     this.running = running;
     this.changes = changes;
-    sparql = new SparqlRoutes(learner, forwarder, copies, waits, history.history());
+    sparql = new SparqlRoutes(learner, forwarder, copies, waits, history.history(), sampler);
     api = new ApiRoutes(sparql);
     this.history = history;
     graphs = new GraphRoutes(graphBase, readiness, waits);
     this.sources = sources;
     admin = new AdminRoutes(learner, shapes, news, ConcealedNames.ofPredicates());
+  }
+
+  private Router(Router real, Backend backend, SparqlRoutes sparql) {
+    this.backend = backend;
+    this.sparql = sparql;
+    metrics = real.metrics.unseen();
+    policies = real.policies;
+    readiness = real.readiness;
+    probes = real.probes;
+    audit = real.audit;
+    strays = real.strays;
+    copies = real.copies;
+    running = real.running;
+    changes = real.changes;
+    graphs = real.graphs;
+    admin = real.admin;
+    api = real.api;
+    history = real.history;
+    sources = real.sources;
+  }
+
+  /**
+   * A router that runs queries with other parts, and counts them apart. Send it nothing else, and
+   * no query with a name or a condition.
+   */
+  public Router forQueriesAlone(
+      Backend other, Learner learner, Forwarder forwarder, QuerySampler sampler) {
+    return new Router(
+        this,
+        other,
+        new SparqlRoutes(learner, forwarder, copies, sparql.waits(), sparql.history(), sampler));
   }
 
   @Override

@@ -24,6 +24,7 @@ import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.SolutionAnswer;
 import dev.hindsight.gateway.waiting.WaitingReads;
+import dev.hindsight.gateway.warmup.QuerySampler;
 import dev.hindsight.gateway.write.FormerWriters;
 import dev.hindsight.gateway.write.Updates;
 import dev.hindsight.learning.Learner;
@@ -47,7 +48,8 @@ record SparqlRoutes(
     Forwarder forwarder,
     CopyRoutes copies,
     WaitingReads waits,
-    QueryHistory history) {
+    QueryHistory history,
+    QuerySampler sampler) {
   static final String QUERY_TYPE = "application/sparql-query";
   static final String UPDATE_TYPE = "application/sparql-update";
   private static final byte[] QUERY_FIELD = "query=".getBytes(UTF_8);
@@ -249,6 +251,13 @@ record SparqlRoutes(
    * @param confirm is given a catalog with the settings of the query's snapshot, before any row
    */
   Answer answer(
+      Call call, QueryText text, @Nullable Conditions conditions, Consumer<Catalog> confirm) {
+    Answer answer = parseAndRun(call, text, conditions, confirm);
+    sampler.answered(call, text, answer.served());
+    return answer;
+  }
+
+  private Answer parseAndRun(
       Call call, QueryText text, @Nullable Conditions conditions, Consumer<Catalog> confirm) {
     ParsedQuery parsed = parse(call, text);
     Dataset dataset = datasetOf(call, parsed);

@@ -72,6 +72,10 @@ public final class FollowedCatalog {
     }
   }
 
+  synchronized void stopListening(CommitListener listener) {
+    listeners.remove(listener);
+  }
+
   synchronized void jumpTo(Catalog whole) {
     if (whole.version() > version()) {
       if (catalog != null && replays) {

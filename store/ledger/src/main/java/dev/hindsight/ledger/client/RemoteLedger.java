@@ -231,6 +231,11 @@ public final class RemoteLedger implements LedgerClient {
   }
 
   @Override
+  public void stopListening(CommitListener listener) {
+    followed.stopListening(listener);
+  }
+
+  @Override
   public void close() {
     closed = true;
     snapshots.close();

@@ -227,6 +227,26 @@ final class SmallCluster implements AutoCloseable {
     return start(name, List.of(name), null, Policy.NONE, new CopySettings(COPY_BYTES, Set.of()));
   }
 
+  /** Starts one of some gateways, or starts it again, and returns once it is ready. */
+  Client gatewayAmong(String name, List<String> all) {
+    return ready(start(name, all, null, Policy.NONE, new CopySettings(COPY_BYTES, Set.of())));
+  }
+
+  /** Starts a gateway whose queries may call an address, and returns once it is ready. */
+  Client gatewayCalling(String name, String address) {
+    Policy policy = new Policy(List.of(), List.of(address), List.of(), null);
+    return ready(start(name, List.of(name), null, policy, new CopySettings(COPY_BYTES, Set.of())));
+  }
+
+  private static Client ready(Client gateway) {
+    await(() -> gateway.get("/ready").status() == 200);
+    return gateway;
+  }
+
+  Gateway newestGateway() {
+    return everStarted.getLast();
+  }
+
   /** Starts a gateway that may not copy one store, and returns once it is ready. */
   Client gatewayNotCopying(String store) {
     return gateways(
@@ -256,7 +276,7 @@ final class SmallCluster implements AutoCloseable {
     Policy policy = new Policy(List.of(), addresses, List.of(), null);
     List<Client> clients =
         names.stream().map(name -> start(name, names, rootToken, policy, copies)).toList();
-    clients.forEach(client -> await(() -> client.get("/ready").status() == 200));
+    clients.forEach(SmallCluster::ready);
     return clients;
   }
 
