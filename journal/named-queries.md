@@ -40,3 +40,20 @@ Fixed buckets of time cannot tell the calls before a load from those after it wi
 
 The histograms are our own, with about 100 bytes each. There are two for each of a hundred periods of thousands of series, and HdrHistogram's fixed part alone is several times that. The history is not replicated, since it bears on no answer.
 
+## Figures
+
+Three nodes with all roles, and the client, shared two cores of a busy machine. The data was the 14 drug stores. Each figure is one run, unless there are several.
+
+| What | Result |
+|---|---|
+| 12,000 distinct panels that wait for 30 s and ask again | 0.30 of a core for the whole cluster. With no panels it used 0.14 and 0.27. |
+| A write that changes 100 of them, ten times | The last answer came after 0.58 s. There were exactly 1,000 further runs. |
+| A write that changes all 12,000 | The last came after 1.3 to 2.1 s, in six tries. The runs took 1.8 to 3.6 s of CPU time, so the two cores were the limit. |
+| A cached call by name, against its text at `/sparql`, in µs of the loops' time | 40.9 against 41.5 for `drug-targets`, and 46.9 against 50.6 for a list of eight. On a colder process, 3 to 4% more by name. |
+| The tag's share of a plain cached answer of 3 to 6 kB, by profile | 4.0 and 4.4% at first. Now 0 to 1.4%, and 0.5% uncached, from only about 300 samples each. |
+
+The first guess was that hashing a row costs what it does in a loop, about 35 ns for 250 bytes. In place it cost four times that, perhaps because the bytes had only just been stored. So rows are hashed sixteen at a time, and a result in the cache remembers its tag. The two were not measured apart. CRC-32C was twice as fast in the loop, but would miss one change in four billion.
+
+The first write that changed all panels gave 2,485 of them a 429. A refused run is now tried again while the wait lasts.
+
+A fault run with `named` kept every promise about answers and tags. But on the overloaded cores it had six refusals that took over a second, and too few answers from views. The same run without `named` had neither. Five of the six came while the first queries were being stored, when the YAML reader's classes were loaded on an event loop. A gateway now loads them as it starts.

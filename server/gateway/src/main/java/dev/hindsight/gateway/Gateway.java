@@ -30,6 +30,7 @@ import dev.hindsight.gateway.history.QueryHistory;
 import dev.hindsight.gateway.http.CertificateWatch;
 import dev.hindsight.gateway.http.HttpServer;
 import dev.hindsight.gateway.http.PassiveBalancers;
+import dev.hindsight.gateway.named.NamedQuery;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.gateway.outbound.RemoteEndpoints;
@@ -329,6 +330,7 @@ public final class Gateway implements AutoCloseable {
       throw cannotListen;
     }
     refresher.start();
+    workers.execute(NamedQuery::warmUp);
     chores.scheduleWithFixedDelay(news::ask, 0, AccessChangeFeed.ASK_SECONDS, TimeUnit.SECONDS);
     chores.scheduleWithFixedDelay(
         callers::keepSignOnKeysFresh, KEY_CHECK_SECONDS, KEY_CHECK_SECONDS, TimeUnit.SECONDS);
@@ -384,6 +386,7 @@ public final class Gateway implements AutoCloseable {
       List<String> gateways,
       NodeDirectory nodeDirectory) {
     EngineWarmup.run(network);
+
     return new Gateway(settings, network, ledger, planners, gateways, nodeDirectory);
   }
 

@@ -42,6 +42,14 @@ public final class NamedQuery {
                         query.places().getOrDefault(name, Set.of()))));
   }
 
+  /** Loads the YAML reader, whose hundreds of classes would hold up an event loop at first use. */
+  public static void warmUp() {
+    var _ =
+        new NamedQuery(
+                "#+ parameters: {day: {type: date, default: 2026-01-31}}\nASK { ?s ?p $day }")
+            .checked(_ -> false);
+  }
+
   /** Refuses a query that no call could run. Its parameters must not have the names of options. */
   public NamedQuery checked(Predicate<String> isOption) {
     for (Parameter parameter : parameters.values()) {

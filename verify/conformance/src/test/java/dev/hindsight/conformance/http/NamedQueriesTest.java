@@ -204,7 +204,11 @@ class NamedQueriesTest {
   }
 
   private static JsonNode history(Client client, String name) {
-    return client.get("/history/" + name).ok().json().path("queries").path(0);
+    JsonNode report;
+    do {
+      report = client.get("/history/" + name).ok().json();
+    } while (!report.path("silent").isEmpty());
+    return report.path("queries").path(0);
   }
 
   @Test
