@@ -120,7 +120,7 @@ final class PartRoutes {
             new Route(
                 StorePart.number(shards),
                 shards,
-                view.holders(placed.serving(), shards.getFirst())));
+                view.holdersOfPart(placed.serving(), shards)));
       }
       known = new OfStore(setting, epoch, routes);
       byStore.put(store, known);

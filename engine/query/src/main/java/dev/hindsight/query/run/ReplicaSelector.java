@@ -56,6 +56,11 @@ final class ReplicaSelector {
 
   private static final double MAX_CREEP = 0.1;
 
+  /** A replica turns slow at four times the fastest's time, and well again at twice. */
+  private static final int SLOW_RATIO = 4;
+
+  private static final int WELL_RATIO = 2;
+
   /** Differences below this are noise. */
   private static final double SLOW_FLOOR_NANOS = 400_000;
 
@@ -161,6 +166,12 @@ final class ReplicaSelector {
     /** Of a part's holders, until when each is taken to lack the tables. */
     private long @Nullable [] lackingUntilNanos;
 
+    /** Of a part, the nodes of other stores that mirror its shards. */
+    private List<Node> mirrors = List.of();
+
+    /** Whether all its holders have long been much slower than one of those. */
+    private boolean isOutpaced;
+
     Holders(Node[] nodes, int near, int home) {
       this.near = near;
       this.nodes = nodes;
@@ -180,14 +191,30 @@ final class ReplicaSelector {
       return lackingUntilNanos != null && now - lackingUntilNanos[holder] < 0;
     }
 
-    /** A busy holder counts, since the shards would need more requests for the same work. */
+    /**
+     * Whether to ask a holder, and not the shards. A busy one counts, since the shards would need
+     * more requests of the same store. A mirror stands in as soon as it would for a replica.
+     */
     boolean hasAnyToAsk(long now) {
-      for (int i = 0; i < nodes.length; i++) {
-        if (!isLacking(i, now) && nodes[i].silenceNanos(now) <= OVERDUE_NANOS) {
-          return true;
+      double ofMirrors = Double.POSITIVE_INFINITY;
+      long patience = OVERDUE_NANOS;
+      for (Node mirror : mirrors) {
+        if (mirror.penalty(now) < SILENT_PENALTY) {
+          patience = SILENT_NANOS;
+          ofMirrors = mirror.typicalNanos == 0 ? ofMirrors : Math.min(ofMirrors, Math.max(SLOW_FLOOR_NANOS, mirror.typicalNanos));
         }
       }
-      return false;
+      double ofHolders = Double.POSITIVE_INFINITY;
+      for (int i = 0; i < nodes.length; i++) {
+        if (!isLacking(i, now) && nodes[i].silenceNanos(now) <= patience) {
+          ofHolders = Math.min(ofHolders, nodes[i].typicalNanos);
+        }
+      }
+      if (ofHolders == Double.POSITIVE_INFINITY) {
+        return false;
+      }
+      isOutpaced = ofHolders / ofMirrors > (isOutpaced ? WELL_RATIO : SLOW_RATIO);
+      return !isOutpaced;
     }
 
     private long penalty(int replica, long now) {
@@ -254,7 +281,7 @@ final class ReplicaSelector {
               .anyMatch(i -> (slow >>> i & 1) == 0 && nodes[i].silenceNanos(now) > SILENT_NANOS);
     }
 
-    /** A replica turns slow at four times the fastest's time, and well again at twice. */
+    
     private void judgeSpeeds() {
       double fastest = Double.MAX_VALUE;
       for (Node node : nodes) {
@@ -265,7 +292,7 @@ final class ReplicaSelector {
       }
       for (int i = 0; i < nodes.length; i++) {
         double ratio = nodes[i].typicalNanos / fastest;
-        slow = ratio > 4 ? slow | 1L << i : ratio < 2 ? slow & ~(1L << i) : slow;
+        slow = ratio > SLOW_RATIO ? slow | 1L << i : ratio < WELL_RATIO ? slow & ~(1L << i) : slow;
       }
     }
   }
@@ -297,13 +324,14 @@ final class ReplicaSelector {
       hedges = Math.min(HEDGE_BURST, hedges + HEDGE_SHARE);
     }
 
-    /** The nodes that serve a part, which begins with a shard. */
-    Holders holders(List<String> serving, Shard first) {
+    /** The nodes that serve the part that consists of some shards. */
+    Holders holdersOfPart(List<String> serving, List<Shard> shards) {
       List<String> names = new ArrayList<>(serving);
-      boolean together = rotate(names, first);
+      boolean together = rotate(names, shards.getFirst());
       names.sort(nearestFirst());
       Holders holders = holders(names, List.of());
       holders.takeTurns = !together;
+      holders.mirrors = shards.stream().flatMap(shard -> shard.nodes().stream().filter(shard::isMirror)).distinct().map(name -> nodes.computeIfAbsent(name, this::newNode)).toList();
       holders.lackingUntilNanos = new long[holders.nodes.length];
       Arrays.fill(holders.lackingUntilNanos, Time.nanos());
       return holders;

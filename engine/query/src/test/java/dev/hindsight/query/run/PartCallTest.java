@@ -1,5 +1,10 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.catalog.Catalog;
+import java.util.stream.Stream;
+import dev.hindsight.core.Time;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
@@ -95,7 +100,25 @@ class PartCallTest {
   }
 
   @Test
-  void shardsAnswerIfAllHoldersAreSilent() {
+  void aMirrorStandsInForAPausedStoreWithNoLongWait() {
+    try (TestFederation mirrored = new TestFederation(folder.resolve("mirrored"), 2, 1)) {
+      mirrored.mirror(0, 1);
+      Catalog catalog = mirrored.catalog();
+      ReplicaSelector.View view = new ReplicaSelector(mirrored).view();
+      List<String> holders = List.of("s0-a", "s0-b");
+      ReplicaSelector.Holders withMirror = view.holdersOfPart(holders, catalog.layout().shardsOf(0));
+      ReplicaSelector.Holders without = view.holdersOfPart(holders, stores.catalog().layout().shardsOf(0));
+      long now = Time.nanos();
+      Stream.of(withMirror.nodes()).forEach(node -> node.sent(now));
+
+      assertTrue(withMirror.hasAnyToAsk(now + 1_000_000));
+      assertFalse(withMirror.hasAnyToAsk(now + 20_000_000));
+      assertTrue(without.hasAnyToAsk(now + 20_000_000));
+      assertFalse(without.hasAnyToAsk(now + 500_000_000));
+    }
+  }
+
+  @Test void shardsAnswerIfAllHoldersAreSilent() {
     stores.pause("s0-t1");
     stores.pause("s0-t2");
     assertEquals(counts(stores.select(ALL)), counts(stream(ALL)));
