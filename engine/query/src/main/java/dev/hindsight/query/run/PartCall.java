@@ -87,7 +87,7 @@ final class PartCall implements StoreCall {
       delivered.expectSeveral();
     }
     run.avoidTablesOf(store());
-    run.passedOverTables();
+    run.passedOverTables(false);
     try {
       askShards();
     } finally {

@@ -63,7 +63,7 @@ final class PartRoutes {
       return false;
     }
     if (run.avoidsTablesOf(store) || !route.holders.hasAnyToAsk(Time.nanos())) {
-      run.passedOverTables();
+      run.passedOverTables(route.holders.isOutpaced());
       return false;
     }
     return true;
@@ -118,9 +118,7 @@ final class PartRoutes {
         List<Shard> shards = placed.part().shards(catalog.layout());
         routes.add(
             new Route(
-                StorePart.number(shards),
-                shards,
-                view.holdersOfPart(placed.serving(), shards)));
+                StorePart.number(shards), shards, view.holdersOfPart(placed.serving(), shards)));
       }
       known = new OfStore(setting, epoch, routes);
       byStore.put(store, known);

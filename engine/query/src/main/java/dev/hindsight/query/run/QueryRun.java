@@ -361,11 +361,16 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   /**
-   * Notes that shards are asked in place of a part. The further requests are not the plan's fault.
+   * Notes that shards are asked in place of a part.
+   *
+   * @param forGood whether plans should learn from that. Otherwise the further requests are not
+   *     their fault
    */
-  void passedOverTables() {
+  void passedOverTables(boolean forGood) {
     federation.selector().partFallbacks.increment();
-    detoured();
+    if (!forGood) {
+      detoured();
+    }
   }
 
   void callEnded() {

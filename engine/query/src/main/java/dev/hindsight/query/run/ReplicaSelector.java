@@ -201,7 +201,11 @@ final class ReplicaSelector {
       for (Node mirror : mirrors) {
         if (mirror.penalty(now) < SILENT_PENALTY) {
           patience = SILENT_NANOS;
-          ofMirrors = mirror.typicalNanos == 0 ? ofMirrors : Math.min(ofMirrors, Math.max(SLOW_FLOOR_NANOS, mirror.typicalNanos));
+          // This node answers itself far sooner than any other can, which makes no holder slow.
+          ofMirrors =
+              mirror.isSelf || mirror.typicalNanos == 0
+                  ? ofMirrors
+                  : Math.min(ofMirrors, Math.max(SLOW_FLOOR_NANOS, mirror.typicalNanos));
         }
       }
       double ofHolders = Double.POSITIVE_INFINITY;
@@ -215,6 +219,11 @@ final class ReplicaSelector {
       }
       isOutpaced = ofHolders / ofMirrors > (isOutpaced ? WELL_RATIO : SLOW_RATIO);
       return !isOutpaced;
+    }
+
+    /** As of the last {@link #hasAnyToAsk}. */
+    boolean isOutpaced() {
+      return isOutpaced;
     }
 
     private long penalty(int replica, long now) {
@@ -281,7 +290,6 @@ final class ReplicaSelector {
               .anyMatch(i -> (slow >>> i & 1) == 0 && nodes[i].silenceNanos(now) > SILENT_NANOS);
     }
 
-    
     private void judgeSpeeds() {
       double fastest = Double.MAX_VALUE;
       for (Node node : nodes) {
@@ -331,7 +339,12 @@ final class ReplicaSelector {
       names.sort(nearestFirst());
       Holders holders = holders(names, List.of());
       holders.takeTurns = !together;
-      holders.mirrors = shards.stream().flatMap(shard -> shard.nodes().stream().filter(shard::isMirror)).distinct().map(name -> nodes.computeIfAbsent(name, this::newNode)).toList();
+      holders.mirrors =
+          shards.stream()
+              .flatMap(shard -> shard.nodes().stream().filter(shard::isMirror))
+              .distinct()
+              .map(name -> nodes.computeIfAbsent(name, this::newNode))
+              .toList();
       holders.lackingUntilNanos = new long[holders.nodes.length];
       Arrays.fill(holders.lackingUntilNanos, Time.nanos());
       return holders;

@@ -356,7 +356,9 @@ final class ShardCall implements StoreCall {
                 && replicas.nodes()[chosen].silenceNanos(now) > patience / 2);
     if (worthIt && hasOthers() && (view.takeHedge() || isUnheard(now))) {
       askAnother(now);
-    } else if (worthIt && isOfPart && (isUnheard(now) || (chosen < 0 && !replicas.hasAnyToAsk(now)))) {
+    } else if (worthIt
+        && isOfPart
+        && (isUnheard(now) || (chosen < 0 && !replicas.hasAnyToAsk(now)))) {
       throw new Unserved();
     }
   }

@@ -1,16 +1,15 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.catalog.Catalog;
-import java.util.stream.Stream;
-import dev.hindsight.core.Time;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import dev.hindsight.core.Time;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -106,8 +106,10 @@ class PartCallTest {
       Catalog catalog = mirrored.catalog();
       ReplicaSelector.View view = new ReplicaSelector(mirrored).view();
       List<String> holders = List.of("s0-a", "s0-b");
-      ReplicaSelector.Holders withMirror = view.holdersOfPart(holders, catalog.layout().shardsOf(0));
-      ReplicaSelector.Holders without = view.holdersOfPart(holders, stores.catalog().layout().shardsOf(0));
+      ReplicaSelector.Holders withMirror =
+          view.holdersOfPart(holders, catalog.layout().shardsOf(0));
+      ReplicaSelector.Holders without =
+          view.holdersOfPart(holders, stores.catalog().layout().shardsOf(0));
       long now = Time.nanos();
       Stream.of(withMirror.nodes()).forEach(node -> node.sent(now));
 
@@ -118,7 +120,8 @@ class PartCallTest {
     }
   }
 
-  @Test void shardsAnswerIfAllHoldersAreSilent() {
+  @Test
+  void shardsAnswerIfAllHoldersAreSilent() {
     stores.pause("s0-t1");
     stores.pause("s0-t2");
     assertEquals(counts(stores.select(ALL)), counts(stream(ALL)));

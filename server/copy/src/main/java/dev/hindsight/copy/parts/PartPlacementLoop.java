@@ -111,7 +111,12 @@ public final class PartPlacementLoop implements AutoCloseable {
     if (2 * reports.size() <= nodes.size()) {
       return;
     }
-    boolean isCalledFor = deciding.hear(reports, layout, ScaledTime.nanos());
+    boolean isCalledFor =
+        deciding.hear(
+            reports,
+            reports.keySet().stream().allMatch(network::sharesMachine),
+            layout,
+            ScaledTime.nanos());
     if (!isCalledFor
         && known != null
         && !PartPlacement.anyIn(known)

@@ -96,6 +96,7 @@ final class PartPlacer {
 
   // Of the round.
   private Map<String, TableReport> reports = Map.of();
+  private boolean isOneMachine;
   private long now;
 
   PartPlacer(Confinement confinement, Map<String, String> zones) {
@@ -103,8 +104,13 @@ final class PartPlacer {
     this.zones = zones;
   }
 
-  /** Takes the reports of a round, and says whether any store may call for tables. */
-  boolean hear(Map<String, TableReport> round, Layout layout, long nowNanos) {
+  /**
+   * Takes the reports of a round, and says whether any store may call for tables.
+   *
+   * @param oneMachine whether all nodes share their cores, so that another store's would add none
+   */
+  boolean hear(Map<String, TableReport> round, boolean oneMachine, Layout layout, long nowNanos) {
+    isOneMachine = oneMachine;
     reports = round;
     now = nowNanos;
     round.keySet().forEach(node -> heardNanos.put(node, now));
@@ -195,7 +201,8 @@ final class PartPlacer {
   }
 
   private boolean guestsNeeded(StorePart part, PartNodes nodes, int holders) {
-    return !nodes.isConfined(part.store())
+    return !isOneMachine
+        && !nodes.isConfined(part.store())
         && reports.size() > nodes.own(part.store()).size()
         && holdersFor(loads.atLeast(part), GUEST_SHARE, nodes.own(part.store())) > holders;
   }
@@ -233,7 +240,9 @@ final class PartPlacer {
       neededNanos.put(draft.part, now);
     } else if (now - neededNanos.get(draft.part) > SURPLUS_NANOS) {
       // Those that came first are the best spread over zones.
-      draft.holders.sort(Comparator.comparing(node -> !own.contains(node)));
+      draft.holders.sort(
+          Comparator.<String, Boolean>comparing(node -> !isReady(node, draft))
+              .thenComparing(node -> !own.contains(node)));
       int kept =
           (int)
               Math.min(
@@ -255,7 +264,8 @@ final class PartPlacer {
     Set<String> own = draft.own;
     long zoneCount = own.stream().map(room::zone).distinct().count();
     boolean isNew = draft.holders.isEmpty();
-    for (long lacking = Math.max(USUAL_HOLDERS, zoneCount) - liveHolders(draft);
+    for (long lacking =
+            Math.max(USUAL_HOLDERS, zoneCount) - liveHolders(draft).filter(own::contains).count();
         lacking > 0;
         lacking--) {
       addHolder(draft, own, room);
@@ -275,7 +285,7 @@ final class PartPlacer {
             Comparator.comparingDouble(draft -> -draft.load.cores() / draft.holders.size()));
     wanted.stream().filter(draft -> !draft.holders.isEmpty()).forEach(busiest::add);
     for (Draft draft; (draft = busiest.poll()) != null; ) {
-      int count = liveHolders(draft);
+      int count = (int) liveHolders(draft).count();
       if ((count < holdersFor(draft.load, OWN_SHARE, draft.own)
               && addHolder(draft, draft.own, room))
           || (guestsNeeded(draft.part, nodes, count) && addHolder(draft, anyNodes, room))) {
@@ -284,9 +294,8 @@ final class PartPlacer {
     }
   }
 
-  private int liveHolders(Draft draft) {
-    return (int)
-        draft.holders.stream().filter(node -> silenceNanos(node) <= REPLACED_NANOS).count();
+  private Stream<String> liveHolders(Draft draft) {
+    return draft.holders.stream().filter(node -> silenceNanos(node) <= REPLACED_NANOS);
   }
 
   private boolean addHolder(Draft draft, Collection<String> candidates, NodeRoom room) {

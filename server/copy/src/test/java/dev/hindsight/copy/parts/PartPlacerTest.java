@@ -49,6 +49,7 @@ class PartPlacerTest {
                           .mapToObj(i -> nodes.subList(3 * i, 3 * i + 3))
                           .toList()))
               .with(new LayoutChange.AddStore("small", List.of(nodes.subList(18, 21)))));
+  private boolean isOneMachine;
   private long now;
   private int changes;
 
@@ -118,8 +119,31 @@ class PartPlacerTest {
   }
 
   @Test
+  void tablesFollowShardsThatMove() {
+    requests[BIG] = 50;
+    pass(20);
+    String left = only(BIG).serving().getFirst();
+    int shard = catalog.layout().shardsOn(left).getFirst().id();
+
+    catalog =
+        catalog
+            .apply(new LayoutChange.AddVoter(shard, "n20"))
+            .apply(new LayoutChange.DropNode(shard, left));
+    pass(10);
+    assertEquals(4, only(BIG).serving().size());
+    pass(620);
+
+    assertEquals(3, only(BIG).serving().size());
+    assertFalse(only(BIG).holders().contains(left));
+  }
+
+  @Test
   void aHotStoreWithFewNodesGetsOthersUnlessItIsConfined() {
     requests[SMALL] = 8_000;
+    isOneMachine = true;
+    pass(10);
+    assertFalse(PartPlacement.anyIn(catalog));
+    isOneMachine = false;
     pass(10);
     assertEquals(10, only(SMALL).serving().size());
     changes = 0;
@@ -191,7 +215,7 @@ class PartPlacerTest {
       nodes.stream()
           .filter(node -> !silent.contains(node))
           .forEach(node -> reports.put(node, reportOf(node)));
-      placer.hear(reports, catalog.layout(), now);
+      placer.hear(reports, isOneMachine, catalog.layout(), now);
       placer
           .decide(catalog)
           .forEach(
