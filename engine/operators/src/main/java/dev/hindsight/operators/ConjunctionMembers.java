@@ -439,7 +439,7 @@ final class ConjunctionMembers {
     private final long[] table;
 
     Unions(long[] byMember) {
-      table = new long[16 * Math.ceilDiv(byMember.length, 4)];
+      table = new long[16 * Math.max(2, Math.ceilDiv(byMember.length, 4))];
       for (int at = 0; at < table.length; at++) {
         int member = at / 16 * 4 + Integer.numberOfTrailingZeros(at % 16);
         table[at] =
@@ -448,9 +448,11 @@ final class ConjunctionMembers {
     }
 
     long of(long members) {
-      long union = 0;
-      for (int at = 0; at < table.length; at += 16) {
-        union |= table[at + ((int) (members >>> (at / 4)) & 15)];
+      // Most joins have up to eight members, and a loop would cost them more than its reads.
+      long union = table[(int) members & 15] | table[16 + ((int) members >>> 4 & 15)];
+      long rest = members >>> 8;
+      for (int at = 32; rest != 0 && at < table.length; at += 16, rest >>>= 4) {
+        union |= table[at + ((int) rest & 15)];
       }
       return union;
     }

@@ -27,6 +27,9 @@ final class CostedPrefix {
   final int member;
   final long placed;
 
+  /** The variables that every row binds by now. */
+  private final long bound;
+
   /** The rows that go on, once equal ones have been merged. */
   double rows;
 
@@ -81,6 +84,7 @@ final class CostedPrefix {
     this.members = members;
     this.scouts = scouts;
     this.placed = placed;
+    bound = members.bound(placed);
     this.weights = weights;
     previous = null;
     member = -1;
@@ -107,16 +111,23 @@ final class CostedPrefix {
     columns = previous.columns;
     unknown = previous.unknown;
     placed = previous.placed | 1L << member;
+    bound = members.bound(placed);
     made = previous.rows * fanOut;
     // A side join lists its rows.
     boolean mayBeSide =
         previous.side != null
             || (previous.rows >= SideJoin.LEAST_ROWS
-                && (members.mentions(member) & members.bound(previous.placed)) == 0);
+                && (members.mentions(member) & previous.bound) == 0);
     Components components = mayBeSide ? null : members.components;
-    long component = components == null ? 0 : components.of(member, previous.placed);
-    boolean isUnread = components != null && components.isUnread(component, previous.placed);
-    boolean isLone = components != null && components.isLonePattern(component, previous.placed);
+    // A member that binds what is read makes its whole component read.
+    long component =
+        components == null || members.read(1L << member, previous.placed) != 0
+            ? 0
+            : components.of(member, previous.placed);
+    boolean isUnread =
+        components != null && component != 0 && components.isUnread(component, previous.placed);
+    boolean isLone =
+        components != null && isUnread && components.isLonePattern(component, previous.placed);
     double joined =
         isUnread && !isLone ? previous.distinct(members.mentionsOf(component)) : previous.rows;
     double read = joined * (isLone ? Math.min(1, fanOut) : fanOut);
@@ -144,11 +155,11 @@ final class CostedPrefix {
   }
 
   private double distinct(long some, double most) {
-    long variables = some & members.bound(placed);
+    long variables = some & bound;
     if (previous == null || variables == 0) {
       return Math.min(most, members.domain(variables));
     }
-    long fresh = variables & members.fresh(member, previous.placed);
+    long fresh = variables & members.mentions(member) & ~previous.bound;
     if (fresh == 0) {
       return Math.min(most, previous.distinct(variables));
     }
