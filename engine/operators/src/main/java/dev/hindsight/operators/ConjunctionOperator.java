@@ -22,6 +22,7 @@ final class ConjunctionOperator implements Operator {
   private final ConjunctionMembers members;
   private final JoinStep planned;
   private final LookaheadThreshold patience;
+  private final RecentAdvice recent = new RecentAdvice();
 
   ConjunctionOperator(Plan.Conjunction plan) {
     this.plan = plan;
@@ -80,6 +81,22 @@ final class ConjunctionOperator implements Operator {
       }
       sides.release();
       return wanted;
+    }
+
+    private JoinStep adviceAt(Lookahead.Halt halt) {
+      boolean isFirst = lookahead == null;
+      lookahead = lookahead == null ? new Lookahead(members, run, input, readsBefore) : lookahead;
+      JoinStep known = isFirst ? recent.take(halt) : null;
+      if (known != null) {
+        lookahead.met(halt);
+        return known;
+      }
+      Lookahead.Advice advice = lookahead.advise(halt);
+      patience.looked(halt.step().member(), halt.inAll(), advice.saving());
+      if (isFirst) {
+        recent.note(halt, advice);
+      }
+      return advice.step();
     }
 
     private boolean leave(Batch rows) {
@@ -261,15 +278,10 @@ final class ConjunctionOperator implements Operator {
         if (step.next() == null && !mayRestart) {
           return Long.MAX_VALUE;
         }
-        if (lookahead == null) {
-          lookahead = new Lookahead(members, run, input, readsBefore);
-        }
-        Lookahead.Advice advice =
-            lookahead.advise(
+        JoinStep best =
+            adviceAt(
                 new Lookahead.Halt(
                     step, rows, row, ofRow, inAll, firstMember, mayRestart, ~sides.dear()));
-        patience.looked(step.member(), inAll, advice.saving());
-        JoinStep best = advice.step();
         if (best.placed() != step.placed()) {
           restart = best;
           restartsLeft--;

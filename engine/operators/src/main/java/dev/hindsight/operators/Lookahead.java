@@ -47,8 +47,8 @@ final class Lookahead {
       boolean mayRestart,
       long sides) {}
 
-  /** An order, and about how many look-ups it saves. */
-  record Advice(JoinStep step, double saving) {}
+  /** An order, and about how many look-ups it saves and takes. */
+  record Advice(JoinStep step, double saving, double cost) {}
 
   /** An order. One that restarts has its {@code first} member; for the rows in hand that is -1. */
   private record Way(CostedPrefix end, int first, double price) implements Comparable<Way> {
@@ -99,14 +99,7 @@ final class Lookahead {
     long pending = halt.inAll + (halt.rows.size() - halt.row);
     int scouts = scoutsFor((double) pending);
     sunk = run.probes() + run.entries() - readsBefore;
-    int member = halt.step.member();
-    met(
-        new Hub(
-            halt.firstMember,
-            member,
-            members.fresh(member, halt.step.placed()),
-            halt.inAll,
-            Double.MIN_NORMAL));
+    met(halt);
     CostedPrefix here = begin(halt, scouts);
     Way way = search(halt.step.placed(), pending);
     // A step that is short may lead to much more, which deserves a closer look.
@@ -115,7 +108,7 @@ final class Lookahead {
       way = search(halt.step.placed(), (long) way.price);
     }
     if (way == null) {
-      return new Advice(halt.step, 0);
+      return new Advice(halt.step, 0, Double.POSITIVE_INFINITY);
     }
     // The order under way is followed only until it has clearly lost.
     double bar = DETOUR_MARGIN * way.price;
@@ -126,10 +119,10 @@ final class Lookahead {
       onward = onward.then(leg.member());
     }
     if (onward.least() <= bar) {
-      return new Advice(legs(onward), 0);
+      return new Advice(legs(onward), 0, onward.cost);
     }
 
-    return new Advice(legs(way.end), onward.least() - way.end.cost);
+    return new Advice(legs(way.end), onward.least() - way.end.cost, way.end.cost);
   }
 
   /** The scouts of a join that has no rows in hand. */
@@ -141,6 +134,13 @@ final class Lookahead {
   void met(int first, CostedPrefix end, long matches) {
     CostedPrefix before = requireNonNull(end.previous);
     met(new Hub(first, end.member, members.fresh(end.member, before.placed), matches, before.rows));
+  }
+
+  /** Notes the long list at which a run has halted. */
+  void met(Halt halt) {
+    int member = halt.step.member();
+    long fresh = members.fresh(member, halt.step.placed());
+    met(new Hub(halt.firstMember, member, fresh, halt.inAll, Double.MIN_NORMAL));
   }
 
   private void met(Hub hub) {

@@ -16,6 +16,8 @@ import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -130,6 +132,25 @@ class ConjunctionTest {
   }
 
   @Test
+  void anOrderThatLooksAgreeOnIsTakenWithoutALookUntilItSurprises() {
+    List<String> chains = List.of(CHAIN.formatted(0, 7), CHAIN.formatted(7, 0));
+    String chain = Collections.max(chains, Comparator.comparingLong(it -> run(it, false).reads));
+    // A replica keeps the operators of equal plans, so this one differs from the other tests'.
+    PreparedPlan plan = plan(chain, new Choices(List.of(), 0).blindRows() + 1);
+    Outcome first = run(chain, plan);
+    run(chain, plan);
+
+    Outcome third = run(chain, plan);
+    assertEquals(first.rows, third.rows);
+    assertTrue(third.reads < first.reads, third.reads + " against " + first.reads);
+
+    assertEquals(first, run(chain, plan));
+    Outcome surprised = run(CHAIN.formatted(0, 0), plan);
+    assertEquals(1, surprised.rows.size());
+    assertTrue(surprised.reads < 1.1 * run(CHAIN.formatted(0, 0), false).reads);
+  }
+
+  @Test
   void twoStarsThatMeetAreEachReadOnce() {
     String third = "{ ?c :team :team3 ; :day ?d ; :kind :kind0 }";
     IntUnaryOperator thirds =
@@ -226,9 +247,13 @@ class ConjunctionTest {
       String group = i % 2 == 0 ? where.toString() : "SELECT DISTINCT ?v0 { " + where + " }";
 
       Outcome fixed = run(group, false);
-      Outcome restless = run(group, random.nextInt(3));
+      PreparedPlan plan = plan(group, random.nextInt(3));
+      Outcome restless = run(group, plan);
 
       assertEquals(fixed.rows, restless.rows, group);
+      for (int again = 0; again < 4; again++) {
+        assertEquals(fixed.rows, run(group, plan).rows, group);
+      }
       changed += restless.reads < fixed.reads ? 1 : 0;
     }
     assertTrue(changed > 20, "only " + changed + " runs found a better order");
@@ -239,16 +264,26 @@ class ConjunctionTest {
   }
 
   private static Outcome run(String where, int blindRows) {
-    Query query =
-        federation.query(Queries.parse("PREFIX : <urn:x:> SELECT * { " + where + " }", null));
-    QueryBlocks outline = QueryBlocks.of(query.shape());
+    return run(where, plan(where, blindRows));
+  }
+
+  private static Query query(String where) {
+    return federation.query(Queries.parse("PREFIX : <urn:x:> SELECT * { " + where + " }", null));
+  }
+
+  private static PreparedPlan plan(String where, int blindRows) {
+    QueryBlocks outline = QueryBlocks.of(query(where).shape());
     Choices baseline = Optimizer.choose(outline, federation.catalog(), 0, Estimates.CATALOG);
+    return new PreparedPlan(outline, new Choices(baseline.blocks(), 0, blindRows));
+  }
+
+  private static Outcome run(String where, PreparedPlan plan) {
     TestFederation.Rows rows = new TestFederation.Rows();
     RunStats stats =
         federation.run(
             new QueryEngine(federation, Endpoints.NONE),
-            query,
-            new PreparedPlan(outline, new Choices(baseline.blocks(), 0, blindRows)),
+            query(where),
+            plan,
             Double.POSITIVE_INFINITY,
             rows);
     return new Outcome(
