@@ -4,7 +4,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermTable;
-import dev.hindsight.core.Terms;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -15,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -57,7 +57,7 @@ public final class QuadDifference implements AutoCloseable {
   private final boolean labelsAreNew;
   private final List<QuadPartitions> wanted;
   private final long tableBytes;
-  private QuadPartitions stored;
+  private final List<QuadPartitions> stored = new ArrayList<>();
 
   /**
    * @param threads so many may give the wanted quads, and take the difference
@@ -79,7 +79,6 @@ public final class QuadDifference implements AutoCloseable {
         Stream.generate(() -> new QuadPartitions(scratch))
             .limit(threads)
             .collect(Collectors.toCollection(ArrayList::new));
-    stored = new QuadPartitions(scratch);
   }
 
   private static long share() {
@@ -102,11 +101,15 @@ public final class QuadDifference implements AutoCloseable {
     return wanted.stream().mapToLong(QuadPartitions::quads).sum();
   }
 
-  /** Forgets the stored quads, and gives what takes them anew, each once. */
-  public QuadSink storedAnew() {
-    stored.close();
-    stored = new QuadPartitions(scratch);
-    return stored;
+  public void forgetStored() {
+    stored.forEach(QuadPartitions::close);
+    stored.clear();
+  }
+
+  /** What takes more of the stored quads, from one thread, with any repeats. */
+  public QuadSink stored() {
+    stored.add(new QuadPartitions(scratch));
+    return stored.getLast();
   }
 
   /** About what share of the larger side is in both, judging by some of the subjects. */
@@ -136,7 +139,7 @@ public final class QuadDifference implements AutoCloseable {
   /** Zero if they are not to be matched. */
   private long bytesToMatchBlanks() {
     long ofWanted = wanted.stream().mapToLong(QuadPartitions::bytesToMatchBlanks).sum();
-    long ofStored = stored.bytesToMatchBlanks();
+    long ofStored = stored.stream().mapToLong(QuadPartitions::bytesToMatchBlanks).sum();
     return labelsAreNew && ofWanted > 0 && ofStored > 0 && ofWanted + ofStored <= share()
         ? ofWanted + ofStored
         : 0;
@@ -195,7 +198,6 @@ public final class QuadDifference implements AutoCloseable {
     private final Sinks sinks;
     private final QuadRows rows = new QuadRows();
     private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
-    private long deleted;
 
     Join(Sinks sinks) {
       this.sinks = sinks;
@@ -203,8 +205,8 @@ public final class QuadDifference implements AutoCloseable {
 
     /** A partition that is too large for a table is read several times, for a part of it each. */
     Counts compare(int index) {
-      long quads = wanted.stream().mapToLong(each -> each.quads(index)).sum();
-      long bytes = wanted.stream().mapToLong(each -> each.termBytes(index)).sum();
+      long quads = ofLargerSide(each -> each.quads(index));
+      long bytes = ofLargerSide(each -> each.termBytes(index));
       int passes = (int) Math.max(1, Math.ceilDiv(bytes + ROW_OVERHEAD_BYTES * quads, tableBytes));
       Counts counts = Counts.NONE;
       for (int pass = 0; pass < passes; pass++) {
@@ -218,6 +220,10 @@ public final class QuadDifference implements AutoCloseable {
       return counts;
     }
 
+    private long ofLargerSide(ToLongFunction<QuadPartitions> size) {
+      return Math.max(wanted.stream().mapToLong(size).sum(), stored.stream().mapToLong(size).sum());
+    }
+
     private Counts compare(int index, int pass, int passes, TermTable table) {
       Predicate<Slice> inPass = row -> passes == 1 || (row.hash() >>> 33) % passes == pass;
       for (QuadPartitions each : wanted) {
@@ -229,28 +235,27 @@ public final class QuadDifference implements AutoCloseable {
               }
             });
       }
-      memory.insist(table.bytesHeld());
-      BitSet found = new BitSet(table.size() + 1);
-      deleted = 0;
-      stored.read(
-          index,
-          row -> {
-            if (inPass.test(row)) {
-              int id = table.find(row.array(), row.offset(), row.length());
-              if (id != Terms.UNBOUND) {
-                found.set(id);
-              } else {
-                deleted++;
-                rows.pass(row, sinks.deleted);
+      int wantedRows = table.size();
+      // Quads that are only stored join the table, so that each is deleted once.
+      BitSet found = new BitSet(wantedRows + 1);
+      for (QuadPartitions each : stored) {
+        each.read(
+            index,
+            row -> {
+              if (inPass.test(row)) {
+                found.set(table.intern(row.array(), row.offset(), row.length()));
               }
-            }
-          });
-      Slice row = new Slice();
-      for (int id = found.nextClearBit(1); id <= table.size(); id = found.nextClearBit(id + 1)) {
-        table.read(id, row);
-        rows.pass(row, sinks.added);
+            });
       }
-      return new Counts(table.size(), deleted, table.size() - found.cardinality());
+      memory.insist(table.bytesHeld());
+      Slice row = new Slice();
+      for (int id = 1; id <= table.size(); id++) {
+        if (id > wantedRows || !found.get(id)) {
+          table.read(id, row);
+          rows.pass(row, id > wantedRows ? sinks.deleted : sinks.added);
+        }
+      }
+      return new Counts(wantedRows, table.size() - wantedRows, table.size() - found.cardinality());
     }
 
     @Override
@@ -262,6 +267,6 @@ public final class QuadDifference implements AutoCloseable {
   @Override
   public void close() {
     wanted.forEach(QuadPartitions::close);
-    stored.close();
+    forgetStored();
   }
 }

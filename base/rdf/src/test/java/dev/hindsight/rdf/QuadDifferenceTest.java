@@ -50,8 +50,9 @@ class QuadDifferenceTest {
     deleted.clear();
     added.clear();
     try (QuadDifference difference = new QuadDifference(scratch, 2, true, tableBytes)) {
-      QuadSink old = difference.storedAnew();
-      stored.forEach(quad -> give(quad, old));
+      for (QuadSink old : List.of(difference.stored(), difference.stored())) {
+        stored.forEach(quad -> give(quad, old));
+      }
       wanted.forEach(quad -> give(quad, difference.wanted().get(random.nextInt(2))));
       var sinks = new QuadDifference.Sinks(into(deleted), into(added));
       return difference.drain(List.of(sinks, sinks), Thread::startVirtualThread, () -> {});

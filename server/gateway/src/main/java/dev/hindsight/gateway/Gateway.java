@@ -231,12 +231,13 @@ public final class Gateway implements AutoCloseable {
             fetcher,
             workers,
             parsers,
-            settings.scratch());
+            settings.scratch(),
+            network);
     audit = new AuditLog(settings.auditFile());
     history =
         new QueryHistory(
             settings.auditFile().resolveSibling(network.self() + ".query-history"), ledger);
-    refresher = new Refresher(network, backend, views, sources, audit);
+    refresher = new Refresher(backend, sources, audit);
     network.serve(Service.SOURCES, refresher);
     probes = new Probes(backend, readiness, nodeDirectory, network.self());
     Reporter reporter = new Reporter(ledger, copies, settings.copies(), demands, served::all);

@@ -140,7 +140,7 @@ record Origin(
     giveNoCopy(client, noCopy);
     giveGraphBases(client);
     queries.follow(client, earlier == null ? SavedQueries.NONE : earlier.queries);
-    sources.mirror(client, of(client).sources);
+    sources.mirror(client, withoutQueries(client).sources);
   }
 
   private static void give(

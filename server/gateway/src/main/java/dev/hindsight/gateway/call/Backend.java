@@ -9,6 +9,7 @@ import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.wire.Network;
 import dev.hindsight.writer.Writer;
 import java.nio.file.Path;
 import java.util.concurrent.Executor;
@@ -35,7 +36,8 @@ public record Backend(
     Fetcher fetcher,
     Executor workers,
     Executor parsers,
-    Path scratch) {
+    Path scratch,
+    Network network) {
 
   /** The catalog with which to read a version of the stores in a mask, given a snapshot. */
   public Catalog catalogAt(long version, Catalog now, long stores) {

@@ -19,11 +19,7 @@ public final class SnapshotKeeper {
 
   /** One round. It does not block. */
   public static void remind(Network network, RunningCalls running) {
-    remind(network, running.snapshotsReadFor(ROUND));
-  }
-
-  /** One round, for work that is no request. */
-  public static void remind(Network network, List<Catalog> snapshots) {
+    List<Catalog> snapshots = running.snapshotsReadFor(ROUND);
     List<Long> versions = snapshots.stream().map(Catalog::version).distinct().toList();
     byte[] request = new ReplicaRequest.KeepVersions(versions).encode(0);
     snapshots.stream()

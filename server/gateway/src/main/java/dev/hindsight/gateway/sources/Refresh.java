@@ -18,15 +18,12 @@ import dev.hindsight.gateway.outbound.Downloads;
 import dev.hindsight.gateway.write.StoreDifference;
 import dev.hindsight.gateway.write.UploadedFiles;
 import dev.hindsight.operators.Deadline;
-import dev.hindsight.query.Query;
-import dev.hindsight.query.QueryRunner;
 import dev.hindsight.rdf.QuadDifference;
 import dev.hindsight.rdf.QuadSink;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.ReadsChanged;
 import dev.hindsight.writer.Write;
-import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -47,14 +44,6 @@ final class Refresh {
     }
   }
 
-  /**
-   * What refreshes work with.
-   *
-   * @param runner reads a store whatever its age
-   */
-  record Tools(Backend backend, QueryRunner runner, EventLoopGroup loops) {}
-
-  private final Tools tools;
   private final Backend backend;
   private final Source source;
   private final Store store;
@@ -62,14 +51,12 @@ final class Refresh {
   private final Deadline deadline = Deadline.afterMillis(UploadedFiles.USUAL_TIMEOUT_MILLIS);
   private volatile @Nullable Downloads downloads;
   private volatile @Nullable HindsightException stopped;
-  private volatile @Nullable Catalog reading;
   private LongConsumer requireAll = _ -> {};
 
   /** The source is that of the snapshot. */
-  Refresh(Tools tools, Source source, Catalog snapshot) {
-    this.tools = tools;
+  Refresh(Backend backend, Source source, Catalog snapshot) {
     this.source = source;
-    backend = tools.backend;
+    this.backend = backend;
     store = source.storeIn(snapshot);
     first = snapshot;
   }
@@ -146,35 +133,11 @@ final class Refresh {
     if (!StoreDifference.canCompare(snapshot, store)) {
       return null;
     }
-    // All are read, however few are fetched, so that the status can say how many were deleted.
-    CompletableFuture<?> failed = fetched.thenCompose(_ -> new CompletableFuture<Void>());
-    reading = snapshot;
     try {
-      Fiber.await(
-          Fiber.start(
-              tools.loops.next(),
-              () -> {
-                difference.readStored(
-                    (parsed, dataset) ->
-                        new Query(
-                            parsed.shape(),
-                            parsed.parameters(),
-                            dataset,
-                            snapshot,
-                            store.mask(),
-                            deadline,
-                            true,
-                            false,
-                            null),
-                    tools.runner::run,
-                    failed);
-                return true;
-              }));
+      difference.readStored(snapshot, null, fetched, deadline::check);
       return null;
     } catch (HindsightException failure) {
       return failure;
-    } finally {
-      reading = null;
     }
   }
 
@@ -240,11 +203,6 @@ final class Refresh {
     } finally {
       load.abort();
     }
-  }
-
-  /** The snapshot that it is reading, if any. */
-  @Nullable Catalog reading() {
-    return reading;
   }
 
   /** Stops it if its server is silent, or its source has changed by a later version. */

@@ -7,6 +7,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.gateway.audit.AuditLog;
+import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.wire.Fiber;
 import java.util.HashSet;
@@ -28,7 +29,7 @@ final class RefreshQueue {
   private static final int AT_ONCE = 4;
   private static final int MAX_FAILURE_CHARACTERS = 1000;
 
-  private final Refresh.Tools tools;
+  private final Backend backend;
   private final StatusBoard board;
   private final AuditLog audit;
   private final String self;
@@ -40,8 +41,8 @@ final class RefreshQueue {
   private final Set<Refresh> running = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
 
-  RefreshQueue(Refresh.Tools tools, StatusBoard board, AuditLog audit, String self) {
-    this.tools = tools;
+  RefreshQueue(Backend backend, StatusBoard board, AuditLog audit, String self) {
+    this.backend = backend;
     this.board = board;
     this.audit = audit;
     this.self = self;
@@ -65,7 +66,7 @@ final class RefreshQueue {
     for (String store : List.copyOf(waiting.keySet())) {
       if (!closed && busy.size() < AT_ONCE && busy.add(store)) {
         var outcome = requireNonNull(waiting.remove(store));
-        tools.backend().workers().execute(() -> run(store, outcome));
+        backend.workers().execute(() -> run(store, outcome));
       }
     }
   }
@@ -84,12 +85,12 @@ final class RefreshQueue {
   }
 
   private Map<String, Object> refresh(String store) {
-    Catalog snapshot = Fiber.await(tools.backend().ledger().snapshot());
+    Catalog snapshot = Fiber.await(backend.ledger().snapshot());
     Source source = Source.of(snapshot, store);
     if (source == null || !source.gateway().equals(self)) {
       throw new Refresh.Superseded();
     }
-    Refresh refresh = new Refresh(tools, source, snapshot);
+    Refresh refresh = new Refresh(backend, source, snapshot);
     running.add(refresh);
     try {
       if (closed) {

@@ -16,13 +16,10 @@ import dev.hindsight.core.ScaledTime;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
-import dev.hindsight.gateway.call.SnapshotKeeper;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.query.QueryRunner;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.time.Duration;
@@ -36,7 +33,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,23 +86,11 @@ public final class Refresher implements Network.Handler, AutoCloseable {
   /** By store. Two gateways that cannot reach each other thus come to let one of them finish. */
   private final Map<String, Takeovers> takeovers = new ConcurrentHashMap<>();
 
-  private long count;
-
-  /**
-   * @param runner reads a store whatever its age
-   */
-  public Refresher(
-      NettyNetwork network,
-      Backend backend,
-      QueryRunner runner,
-      StatusBoard board,
-      AuditLog audit) {
-    this.network = network;
+  public Refresher(Backend backend, StatusBoard board, AuditLog audit) {
+    network = backend.network();
     this.board = board;
     ledger = backend.ledger();
-    queue =
-        new RefreshQueue(
-            new Refresh.Tools(backend, runner, network.loops()), board, audit, network.self());
+    queue = new RefreshQueue(backend, board, audit, network.self());
   }
 
   public void start() {
@@ -120,13 +104,6 @@ public final class Refresher implements Network.Handler, AutoCloseable {
     }
     try {
       queue.running().forEach(refresh -> refresh.review(latest));
-      if (++count % SnapshotKeeper.ROUND.toSeconds() == 0) {
-        SnapshotKeeper.remind(
-            network,
-            queue.running().stream()
-                .flatMap(refresh -> Stream.ofNullable(refresh.reading()))
-                .toList());
-      }
       if (FollowedStores.hasAny(latest)) {
         Fiber.await(board.exchange(latest));
         Set<Long> known = board.ids();

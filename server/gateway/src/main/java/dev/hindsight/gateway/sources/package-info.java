@@ -11,7 +11,7 @@
  * ledger. Gateways tell each other of outcomes instead. One that has missed some takes the data to
  * be older than it is, never newer.
  *
- * <p>Refreshes run on worker threads, and read the store in a fiber.
+ * <p>Refreshes run on worker threads.
  */
 @NullMarked
 package dev.hindsight.gateway.sources;

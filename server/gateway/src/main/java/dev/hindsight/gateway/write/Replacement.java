@@ -6,6 +6,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.update.Pending;
 import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.ReadsChanged;
@@ -80,10 +81,11 @@ final class Replacement implements AutoCloseable {
     tries++;
     try {
       difference.readStored(
-          (parsed, dataset) -> call.queries().query(parsed, dataset, null),
-          (query, sink) ->
-              call.queries().asStep(query, () -> call.backend().runner().run(query, sink)),
-          files);
+          call.catalog(),
+          (graph, rows) ->
+              new Lookups(call, null).select(Lookups.allTriples(), Lookups.only(graph), rows),
+          files,
+          call.deadline()::check);
       hasRead = true;
     } catch (HindsightException _) {
       hasRead = false;

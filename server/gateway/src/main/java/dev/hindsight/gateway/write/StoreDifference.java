@@ -3,30 +3,24 @@ package dev.hindsight.gateway.write;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
+import dev.hindsight.copy.StoreScan;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Quad;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.Terms;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.ledger.UnplacedDeletes;
-import dev.hindsight.query.Query;
-import dev.hindsight.query.ResultSink;
-import dev.hindsight.query.ServingCopy;
 import dev.hindsight.rdf.QuadDifference;
 import dev.hindsight.rdf.QuadSink;
-import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.update.Pending;
 import dev.hindsight.wire.Fiber;
@@ -39,8 +33,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +56,13 @@ public final class StoreDifference implements AutoCloseable {
    */
   private static final int LEAST_OVERLAP = 4;
 
-  private static final int BLOCK_BYTES = 256 << 10;
+  /** Passing over so many rows of a segment costs as much as a row of a query. */
+  private static final int SKIPS_PER_QUERIED = 32;
 
+  private static final int BATCH_BYTES = 256 << 10;
+  private static final int QUAD_BYTES = 128;
+
+  private final Backend backend;
   private final Executor workers;
   private final Store store;
   private final @Nullable Term graph;
@@ -76,13 +74,15 @@ public final class StoreDifference implements AutoCloseable {
   /** The snapshot whose quads it has, if any. */
   private @Nullable Catalog compared;
 
-  private long storedQuads;
+  /** With those that several segments have. */
+  private final LongAdder storedQuads = new LongAdder();
 
   /**
    * @param graph the one that is replaced, or null for the whole store
    */
   public StoreDifference(
       Backend backend, Store store, @Nullable Term graph, int threads, boolean labelsAreNew) {
+    this.backend = backend;
     workers = backend.workers();
     this.store = store;
     this.graph = graph;
@@ -122,117 +122,92 @@ public final class StoreDifference implements AutoCloseable {
             .anyMatch(claim -> claim.store() == store.id() && !usedClaims.contains(claim));
   }
 
-  /**
-   * Reads the stored quads, in a fiber. It may begin before the wanted ones have come. It gives up
-   * once the stored ones are so many more that the difference cannot be {@linkplain #isSmall
-   * small}.
-   *
-   * @param making makes a query of the snapshot that is to be read
-   * @param given completes once the wanted quads have all come
-   */
-  public void readStored(
-      BiFunction<ParsedQuery, Dataset, Query> making,
-      BiConsumer<Query, ResultSink> runner,
-      CompletableFuture<?> given) {
-    compared = null;
-    Dataset dataset = graph == null ? Dataset.EVERYTHING : new Dataset(List.of(), List.of(graph));
-    Query asked = making.apply(Lookups.allQuads(), dataset).within(store.mask());
-    // Nothing is to be learned from it, or kept of it.
-    Query query =
-        asked.asBaseline(asked.deadline()).on(ServingCopy.NONE).heldBy(asked.congestion());
-    Scan scan = new Scan(quads.storedAnew(), given);
-    try {
-      runner.accept(query, scan);
-      scan.handOver();
-      Fiber.await(scan.adding);
-      compared = query.catalog();
-    } catch (RuntimeException failure) {
-      Fiber.await(scan.adding.handle((_, _) -> true));
-      if (!scan.gaveUp) {
-        throw failure;
-      }
-    }
+  /** Gives the quads of the graph at the snapshot, in the caller's fiber. */
+  public interface GraphQuery {
+    void run(Term graph, Lookups.Rows quads);
   }
 
-  /** Copies solutions into blocks, which a worker takes while the next are found. */
-  private final class Scan implements ResultSink {
-    private final QuadSink sink;
-    private final CompletableFuture<?> given;
-    private final Slice term = new Slice();
-    private Encoder block = new Encoder();
-    private Encoder spare = new Encoder();
-    CompletableFuture<Void> adding = CompletableFuture.completedFuture(null);
-    boolean gaveUp;
-
-    /** Whether the next row begins a block. */
-    private boolean isFirst = true;
-
-    Scan(QuadSink sink, CompletableFuture<?> given) {
-      this.sink = sink;
-      this.given = given;
-      storedQuads = 0;
-    }
-
-    @Override
-    public void rows(int[][] columns, int count, Terms terms) {
-      for (int row = 0; row < count; row++) {
-        terms.readAhead(columns, row, count);
-        for (int[] column : columns) {
-          // An empty term repeats the one above it.
-          if (row > 0 && column[row] == column[row - 1] && !isFirst) {
-            block.number(0);
-          } else {
-            terms.read(column[row], term);
-            block.slice(term);
+  /**
+   * Reads the stored quads. It may begin before the wanted ones have come.
+   *
+   * @param query is for a graph that is a small part of its segments
+   * @param given ends the reading early, by failing
+   */
+  public void readStored(
+      Catalog snapshot, @Nullable GraphQuery query, CompletableFuture<?> given, Runnable check) {
+    compared = null;
+    quads.forgetStored();
+    storedQuads.reset();
+    Runnable goesOn =
+        () -> {
+          check.run();
+          if (given.isCompletedExceptionally()) {
+            throw new HindsightException(ErrorCode.CANCELLED, "the stored quads are not needed");
           }
-        }
-        isFirst = false;
-        if (block.size() >= BLOCK_BYTES) {
-          handOver();
-        }
-      }
-      storedQuads += count;
-      gaveUp =
-          given.isCompletedExceptionally()
-              || (given.isDone()
-                  && storedQuads > Math.max(MANY_QUADS, LEAST_OVERLAP * quads.given()));
-      if (gaveUp) {
-        throw new HindsightException(ErrorCode.CANCELLED, "the rest need not be read");
+        };
+    try (StoreScan scan = new StoreScan(backend.network(), goesOn)) {
+      Fiber.await(CompletableFuture.runAsync(() -> scan.open(snapshot, store, graph), workers));
+      if (graph != null
+          && query != null
+          && scan.rowsSkipped() > Math.max(MANY_QUADS, SKIPS_PER_QUERIED * scan.mostQuads())) {
+        ask(query, graph, quads.stored());
+      } else {
+        Fiber.await(
+            CompletableFuture.allOf(
+                quads.wanted().stream().map(_ -> quads.stored()).toList().stream()
+                    .map(
+                        sink ->
+                            CompletableFuture.runAsync(
+                                () ->
+                                    scan.read(
+                                        (s, p, o, g) -> {
+                                          storedQuads.increment();
+                                          sink.accept(s, p, o, g);
+                                        }),
+                                workers))
+                    .toArray(CompletableFuture<?>[]::new)));
       }
     }
+    compared = snapshot;
+  }
 
-    void handOver() {
-      Fiber.await(adding);
-      Encoder full = block;
-      block = spare;
-      spare = full;
-      block.clear();
-      isFirst = true;
-      adding = CompletableFuture.runAsync(() -> add(full), workers);
-    }
-
-    private void add(Encoder full) {
-      Slice[] quad = {new Slice(), new Slice(), new Slice(), new Slice()};
-      for (Decoder in = new Decoder(full.array(), 0, full.size()); in.hasMore(); ) {
-        for (Slice each : quad) {
-          if (!in.skipsZero()) {
-            in.slice(each);
+  /** The sink may block, so a worker gives it each batch. */
+  private void ask(GraphQuery query, Term name, QuadSink sink) {
+    List<Quad> batch = new ArrayList<>();
+    Runnable flush =
+        () -> {
+          Fiber.await(
+              CompletableFuture.runAsync(
+                  () -> {
+                    Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
+                    for (Quad quad : batch) {
+                      quad.copyTo(terms);
+                      sink.accept(terms[0], terms[1], terms[2], terms[3]);
+                    }
+                  },
+                  workers));
+          storedQuads.add(batch.size());
+          batch.clear();
+        };
+    long[] bytes = {0};
+    query.run(
+        name,
+        row -> {
+          Quad quad = Lookups.quad(row, name);
+          batch.add(quad);
+          bytes[0] += QUAD_BYTES + quad.subject().bytes().length + quad.object().bytes().length;
+          if (bytes[0] >= BATCH_BYTES) {
+            flush.run();
+            bytes[0] = 0;
           }
-        }
-        sink.accept(quad[0], quad[1], quad[2], quad[3]);
-      }
-    }
-
-    @Override
-    public boolean reset() {
-      return storedQuads == 0;
-    }
+        });
+    flush.run();
   }
 
   /** Whether the stored quads were read, and the difference is worth more than replacing all. */
   public boolean isSmall() {
     return compared != null
-        && (Math.max(storedQuads, quads.given()) <= MANY_QUADS
+        && (Math.max(storedQuads.sum(), quads.given()) <= MANY_QUADS
             || onWorker(quads::overlap) * LEAST_OVERLAP >= 1);
   }
 
@@ -278,9 +253,9 @@ public final class StoreDifference implements AutoCloseable {
    * if they were read.
    */
   public QuadDifference.Counts fillWhole(BulkLoad load, Runnable check) {
-    long cleared = compared == null ? 0 : storedQuads;
+    long cleared = compared == null ? 0 : storedQuads.sum();
     compared = null;
-    quads.storedAnew();
+    quads.forgetStored();
     long wanted = drain(load, check).wanted();
     return new QuadDifference.Counts(wanted, cleared, wanted);
   }

@@ -86,7 +86,8 @@ abstract class OnOneCall {
             new Fetcher(new AllowedAddresses(List.of())),
             Runnable::run,
             Runnable::run,
-            scratch);
+            scratch,
+            networks.start("lender"));
   }
 
   private CompletableFuture<Catalog> snapshot() {

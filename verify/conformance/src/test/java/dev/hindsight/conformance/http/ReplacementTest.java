@@ -71,6 +71,15 @@ class ReplacementTest extends OnSmallCluster {
   }
 
   @Test
+  void aSmallGraphOfALargeStoreIsReplacedAlone() {
+    replace(client, "store=b", triples(0, 110_000) + triples(0, 9).replace(" .", " <urn:g> ."));
+
+    assertEquals(
+        List.of("D <urn:s8> <urn:p> \"8\" <urn:g> ."),
+        rowsOf(client, replace(client, "graph=urn:g", triples(0, 8))));
+  }
+
+  @Test
   void blankNodesThatOnlyGotNewLabelsStay() {
     String file =
         "<urn:a> <urn:p> _:x .\n_:x <urn:q> \"1\" .\n<urn:b> <urn:p> _:y .\n_:y <urn:q> \"%d\" .\n";

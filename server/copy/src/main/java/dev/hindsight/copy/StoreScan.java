@@ -1,0 +1,154 @@
+package dev.hindsight.copy;
+
+import java.util.ArrayList;
+import dev.hindsight.catalog.Catalog;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.List;
+import dev.hindsight.wire.Network;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.Slice;
+import dev.hindsight.catalog.Store;
+import dev.hindsight.core.Term;
+import dev.hindsight.compact.Part;
+import dev.hindsight.storage.QuadSource;
+
+/**
+ * Reads every quad of a store at a snapshot, from the segments that its replicas lend. They do no
+ * work for it but send pages, and nothing touches the gateway's disk. Methods block.
+ */
+public final class StoreScan implements AutoCloseable {
+  private static final int BATCH = 1024;
+
+  /** Outside the heap, and taken only as it fills. */
+  private static final long CACHE_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
+
+  /** Takes quads from one thread. The slices are valid during the call only. */
+  public interface Quads {
+    void accept(Slice subject, Slice predicate, Slice object, Slice graph);
+  }
+
+  /**
+   * One predicate of one segment.
+   *
+   * @param graph the number there of the one that is read, or -1 for all
+   */
+  private record Piece(QuadSource source, int predicate, int graph) {}
+
+  private final BorrowedSegments borrowed;
+  private final Runnable check;
+  private final List<QuadSource> sources = new ArrayList<>();
+  private final Queue<Piece> pieces = new ConcurrentLinkedQueue<>();
+  private long rowsToRead;
+  private long mostQuads;
+
+  /** The check is called often, and throws to stop it. */
+  public StoreScan(Network network, Runnable check) {
+    this.check = check;
+    borrowed = new BorrowedSegments(network, CACHE_BYTES, check);
+  }
+
+  /** Borrows what has a store's quads, or only those of one graph. */
+  public void open(Catalog catalog, Store store, @Nullable Term graph) {
+    for (Shard shard : catalog.layout().shardsOf(store.id())) {
+      for (Part part : borrowed.shard(catalog, shard, _ -> true)) {
+        QuadSource source = part.quads();
+        sources.add(source);
+        int number = graph == null ? -1 : numberOf(graph, source);
+        if (graph == null || number >= 0) {
+          long rows = 0;
+          for (int predicate : source.predicates()) {
+            pieces.add(new Piece(source, predicate, number));
+            rows += source.quadsOf(predicate);
+          }
+          rowsToRead += rows;
+          mostQuads += graph == null ? rows : source.quadsIn(number);
+        }
+      }
+    }
+  }
+
+  /** Negative if the source lacks it. Its terms are in the order of their bytes. */
+  private static int numberOf(Term graph, QuadSource source) {
+    int[] ordinals = source.graphs();
+    QuadSource.TermReader terms = source.terms();
+    Slice wanted = new Slice().set(graph);
+    Slice name = new Slice();
+    for (int low = 0, high = ordinals.length - 1; low <= high; ) {
+      int middle = (low + high) >>> 1;
+      terms.read(ordinals[middle], name);
+      int order = Slice.compare(name, wanted);
+      if (order == 0) {
+        return middle;
+      }
+      low = order < 0 ? middle + 1 : low;
+      high = order < 0 ? high : middle - 1;
+    }
+    return -1;
+  }
+
+  /** How many rows it would pass over, for the quads of its graph. */
+  public long rowsSkipped() {
+    return rowsToRead - mostQuads;
+  }
+
+  /** No fewer than it will give. */
+  public long mostQuads() {
+    return mostQuads;
+  }
+
+  /** Gives quads until none is left. Several threads may share them out. A quad may come twice. */
+  public void read(Quads quads) {
+    for (Piece piece; (piece = pieces.poll()) != null; ) {
+      read(piece, quads);
+    }
+  }
+
+  /** It goes by object, since objects have most of a dictionary's bytes, and are then read in turn. */
+  private void read(Piece piece, Quads quads) {
+    QuadSource source = piece.source;
+    Column subject = new Column(source.terms());
+    Column object = new Column(source.terms());
+    Column graph = new Column(source.terms());
+    Slice predicate = new Column(source.terms()).at(piece.predicate);
+    int[] graphs = source.graphs();
+    int[] objects = new int[BATCH];
+    int[] subjects = new int[BATCH];
+    int[] numbers = new int[BATCH];
+    QuadSource.RowReader rows = source.rows(piece.predicate, true, 1, source.termCount() + 1);
+    for (int count; (count = rows.next(objects, subjects, numbers)) > 0; check.run()) {
+      for (int row = 0; row < count; row++) {
+        if (piece.graph < 0 || numbers[row] == piece.graph) {
+          quads.accept(subject.at(subjects[row]), predicate, object.at(objects[row]), graph.at(graphs[numbers[row]]));
+        }
+      }
+    }
+  }
+
+  /** Reads a term only if it is not the last one. */
+  private static final class Column {
+    private final QuadSource.TermReader terms;
+    private final Slice term = new Slice();
+    private int last;
+
+    Column(QuadSource.TermReader terms) {
+      this.terms = terms;
+    }
+
+    Slice at(int ordinal) {
+      if (ordinal != last) {
+        terms.read(ordinal, term);
+        last = ordinal;
+      }
+      return term;
+    }
+  }
+
+  /** Only once no thread reads any more. */
+  @Override
+  public void close() {
+    sources.forEach(QuadSource::close);
+    borrowed.close();
+  }
+}
