@@ -15,6 +15,10 @@ A replacing load cleared its store and added the file. For 100 changed triples o
 
 Both sides go to 256 partitions by subject, each term written as what follows the prefix that it shares with the one above. Partitions by subject keep a record's quads together for the segments. The stored side is read while the file arrives.
 
+## Reading the store
+
+The first form asked a query for all quads. On 20 million triples, with one replica and everything on two cores, the load then took 59 s where clearing and adding took 30 s. The profile showed the query's own work: fingerprints for failover, and interning every term twice. Reading the segments that replicas lend, as a serving copy's build does, brought that to 43 s, and the replica only sends pages. A query remains for a small graph of a large store. Most of what is left of the scan is one random read of the dictionary for each quad.
+
 ## Races
 
 The difference is right only for the snapshot that was read, so the ledger checks that the store or graph is unchanged. After a loss the stored side is read again, with the right of way if a try takes under five seconds. After three tries, or two slow ones, the load clears and adds as before, which cannot lose. Patching the difference from the change stream was not built: it still needs a quiet moment to commit.

@@ -1,18 +1,18 @@
 package dev.hindsight.copy;
 
-import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.List;
-import dev.hindsight.wire.Network;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.core.Slice;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.core.Term;
 import dev.hindsight.compact.Part;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import dev.hindsight.storage.QuadSource;
+import dev.hindsight.wire.Network;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every quad of a store at a snapshot, from the segments that its replicas lend. They do no
@@ -105,7 +105,9 @@ public final class StoreScan implements AutoCloseable {
     }
   }
 
-  /** It goes by object, since objects have most of a dictionary's bytes, and are then read in turn. */
+  /**
+   * It goes by object, since objects have most of a dictionary's bytes, and are then read in turn.
+   */
   private void read(Piece piece, Quads quads) {
     QuadSource source = piece.source;
     Column subject = new Column(source.terms());
@@ -120,7 +122,11 @@ public final class StoreScan implements AutoCloseable {
     for (int count; (count = rows.next(objects, subjects, numbers)) > 0; check.run()) {
       for (int row = 0; row < count; row++) {
         if (piece.graph < 0 || numbers[row] == piece.graph) {
-          quads.accept(subject.at(subjects[row]), predicate, object.at(objects[row]), graph.at(graphs[numbers[row]]));
+          quads.accept(
+              subject.at(subjects[row]),
+              predicate,
+              object.at(objects[row]),
+              graph.at(graphs[numbers[row]]));
         }
       }
     }

@@ -11,6 +11,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.outbound.Credential;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** One refresh of a store. It runs on one thread, and any other may stop it. */
 final class Refresh {
   private static final Duration LONGEST_SILENCE = Duration.ofMinutes(10);
-  private static final int READINGS = 3;
+
   private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** The store's source is no longer the one that the refresh began with. */
@@ -141,11 +142,15 @@ final class Refresh {
     }
   }
 
-  /** A reading that has failed, or is outdated, is made again. The source is not asked again. */
+  /**
+   * A reading that has failed, or is outdated, is made again for as long as a load waits for its
+   * store. The source is not asked again.
+   */
   private SourceStatus.Fresh commit(
       StoreDifference difference, @Nullable HindsightException firstFailure, long beganNanos) {
     HindsightException failure = firstFailure;
-    for (int readings = 1; ; readings++) {
+    long endNanos = Time.nanos() + TimeUnit.MILLISECONDS.toNanos(BulkLoad.PATIENCE_MILLIS);
+    while (true) {
       if (failure == null) {
         try {
           return write(difference, beganNanos);
@@ -153,7 +158,7 @@ final class Refresh {
           failure = changed;
         }
       }
-      if (readings == READINGS) {
+      if (Time.nanos() - endNanos > 0) {
         throw failure;
       }
       Fiber.sleepNanos(PAUSE_NANOS);

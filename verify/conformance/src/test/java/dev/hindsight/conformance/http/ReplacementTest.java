@@ -140,21 +140,26 @@ class ReplacementTest extends OnSmallCluster {
   }
 
   /** Its segments then overlap, and later ones delete from and clear the earlier. */
-@Test
-void aStoreOfManyWritesIsComparedAsItStands() {
- load("a", triples(0, 3000));
- load("a", triples(2000, 5000));
- client.send("POST", "/load?store=a", QUADS, triples(0, 2500).replace(" .", " <urn:gone> .")).ok();
- client.send("POST", "/load?store=a&delete=true", QUADS, triples(0, 2500)).ok();
- client.update("DROP GRAPH <urn:gone>; DELETE DATA { <urn:s2600> <urn:p> '2600' }").ok();
- load("a", triples(7, 8));
+  @Test
+  void aStoreOfManyWritesIsComparedAsItStands() {
+    load("a", triples(0, 3000));
+    load("a", triples(2000, 5000));
+    client
+        .send("POST", "/load?store=a", QUADS, triples(0, 2500).replace(" .", " <urn:gone> ."))
+        .ok();
+    client.send("POST", "/load?store=a&delete=true", QUADS, triples(0, 2500)).ok();
+    client.update("DROP GRAPH <urn:gone>; DELETE DATA { <urn:s2600> <urn:p> '2600' }").ok();
+    load("a", triples(7, 8));
 
- assertEquals(
-  List.of("A <urn:s2600> <urn:p> \"2600\" <urn:store:a> .", "D <urn:s2500> <urn:p> \"2500\" <urn:store:a> .", "D <urn:s7> <urn:p> \"7\" <urn:store:a> ."),
-  rowsOf(client, replace(client, "store=a", triples(2501, 5000))));
-}
+    assertEquals(
+        List.of(
+            "A <urn:s2600> <urn:p> \"2600\" <urn:store:a> .",
+            "D <urn:s2500> <urn:p> \"2500\" <urn:store:a> .",
+            "D <urn:s7> <urn:p> \"7\" <urn:store:a> ."),
+        rowsOf(client, replace(client, "store=a", triples(2501, 5000))));
+  }
 
-@Test
+  @Test
   void cachedAnswersOfOtherPredicatesStay() {
     String kept = "<urn:k> <urn:kept> \"1\" .\n";
     String query = "SELECT ?o { ?s <urn:kept> ?o }";
