@@ -56,4 +56,4 @@ The first guess was that hashing a row costs what it does in a loop, about 35 ns
 
 The first write that changed all panels gave 2,485 of them a 429. A refused run is now tried again while the wait lasts.
 
-A fault run with `named` kept every promise about answers and tags. But on the overloaded cores it had six refusals that took over a second, and too few answers from views. The same run without `named` had neither. Five of the six came while the first queries were being stored, when the YAML reader's classes were loaded on an event loop. A gateway now loads them as it starts.
+A fault run with `named` kept every promise about answers and tags. But on the overloaded cores it had six refusals that took over a second, and too few answers from views. The same run without `named` had neither. Five of the six came while the first queries were being stored, when the YAML reader's classes were loaded on an event loop. A gateway now loads them as it starts. That was not the whole cause: the same run then had two late refusals, and still too few answers from views. None of the eight was of a named or waiting read. In all three runs the cluster refused over half of the writes that reached it, and the feature adds about a quarter to the reads. Whether more cores keep these two promises with `named` has not been tried.
