@@ -87,7 +87,8 @@ final class ReplayServer implements ReplayTarget {
             real.fetcher(),
             real.workers(),
             real.parsers(),
-            real.scratch());
+            real.scratch(),
+            real.network());
     List<String> alone = List.of(network.self());
     Demands demands = new Demands();
     Membership noGroup = new Membership(network.self(), alone, CopySettings.NONE, demands);
