@@ -19,6 +19,8 @@ Both sides go to 256 partitions by subject, each term written as what follows th
 
 The first form asked a query for all quads. On 20 million triples, with one replica and everything on two cores, the load then took 59 s where clearing and adding took 30 s. The profile showed the query's own work: fingerprints for failover, and interning every term twice. Reading the segments that replicas lend, as a serving copy's build does, brought that to 43 s, and the replica only sends pages. A query remains for a small graph of a large store. Most of what is left of the scan is one random read of the dictionary for each quad.
 
+So where cores are all that counts and a shard has one replica, a difference is still slower than clearing and adding. Each further replica adds to the cost of that, and hardly to the cost of a difference.
+
 ## Races
 
 The difference is right only for the snapshot that was read, so the ledger checks that the store or graph is unchanged. After a loss the stored side is read again, with the right of way if a try takes under five seconds. After three tries, or two slow ones, the load clears and adds as before, which cannot lose. Patching the difference from the change stream was not built: it still needs a quiet moment to commit.

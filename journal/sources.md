@@ -16,6 +16,8 @@ A refresh that finds no change must take no version, and every change of a setti
 
 So the source's one setting names its gateway, and changes only at a takeover. A commit has that setting among its reads. Requests are passed to that gateway. The same read lets the ledger refuse every other write to the store, which a gateway's own check could miss for a second. Outcomes go from gateway to gateway as ages, stamped with the time of the question, so they can only seem older.
 
+A gateway that stops waits for its refreshes to end. At first it only cancelled them, and a leak check found one that still held its memory after the ledger client had closed under it.
+
 ## Reading an endpoint
 
 Tried on Fuseki 6.2.0 and Virtuoso 7.2.5, with its cap at 10,000 rows.

@@ -137,8 +137,9 @@ final class Refresh {
     try {
       difference.readStored(snapshot, null, fetched, deadline::check);
       return null;
-    } catch (HindsightException failure) {
-      return failure;
+    } catch (RuntimeException failure) {
+      // The fetch may still be filling the difference, which must not be closed under it.
+      return HindsightException.of(failure);
     }
   }
 

@@ -6,10 +6,12 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.wire.Fiber;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ import org.slf4j.LoggerFactory;
 final class RefreshQueue {
   private static final Logger LOG = LoggerFactory.getLogger(RefreshQueue.class);
   private static final int AT_ONCE = 4;
+  private static final Duration CLOSING = Duration.ofSeconds(10);
   private static final int MAX_FAILURE_CHARACTERS = 1000;
 
   private final Backend backend;
@@ -79,6 +83,7 @@ final class RefreshQueue {
     } finally {
       synchronized (this) {
         busy.remove(store);
+        notifyAll();
         startSome();
       }
     }
@@ -149,10 +154,20 @@ final class RefreshQueue {
     return running;
   }
 
-  /** Those who wait are sent to look for another gateway. */
+  /**
+   * Sends those who wait to another gateway, and gives commits that are under way a moment to end.
+   */
   synchronized void close() {
     closed = true;
     running.forEach(refresh -> refresh.stop(new Refresh.Superseded()));
     waiting.values().forEach(next -> next.completeExceptionally(new Refresh.Superseded()));
+    long endNanos = Time.nanos() + CLOSING.toNanos();
+    try {
+      while (!busy.isEmpty() && Time.nanos() - endNanos < 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, endNanos - Time.nanos());
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }
