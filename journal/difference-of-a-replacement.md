@@ -19,7 +19,7 @@ Both sides go to 256 partitions by subject, each term written as what follows th
 
 The first form asked a query for all quads. On 20 million triples, with one replica and everything on two cores, the load then took 59 s where clearing and adding took 30 s. The profile showed the query's own work: fingerprints for failover, and interning every term twice. Reading the segments that replicas lend, as a serving copy's build does, brought that to 43 s, and the replica only sends pages. A query remains for a small graph of a large store. Most of what is left of the scan is one random read of the dictionary for each quad.
 
-So where cores are all that counts and a shard has one replica, a difference is still slower than clearing and adding. Each further replica adds to the cost of that, and hardly to the cost of a difference.
+So where cores are all that counts and a shard has one replica, a difference is still slower than clearing and adding. With three replicas on the same two cores, clearing and adding took 46.6 s, and the difference 45.3 s. Each figure is from one run on a busy host.
 
 ## Races
 
