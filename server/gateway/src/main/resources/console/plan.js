@@ -50,6 +50,7 @@ export function plan(steps, sources = [], names = {}, covered = []) {
           html("code", { title: inOwnWords(step.step, names) }, brief(inOwnWords(step.step, names))),
           METHODS[step.method] && chip(METHODS[step.method]),
           step.mergesRows === false && chip("repeats kept"),
+          ...(step.plannedShortcuts ?? []).map((name) => chip(name)),
           covered.some(({ item }) => item === step.item) && chip("on a copy", "good"),
           source && stores(source),
         ),

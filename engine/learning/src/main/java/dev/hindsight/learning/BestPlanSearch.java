@@ -1,5 +1,9 @@
 package dev.hindsight.learning;
 
+import java.util.stream.Stream;
+import java.util.Collections;
+import java.util.HashMap;
+import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -32,7 +36,8 @@ import java.util.stream.IntStream;
  * An offline search for the best plans, to judge the ones in use. It changes no plan.
  *
  * <p>Classes are searched in order of the work that they take, until time is up. Each plan runs the
- * class's recent queries, and is cut off once it has done more work than the best so far.
+ * class's recent queries, and is cut off once it has done more work than the best so far. Work says only
+ * roughly how long a plan takes, so the best, the one in use and the baseline are then timed.
  */
 final class BestPlanSearch {
   private static final int MAX_SECONDS = 600;
@@ -40,6 +45,7 @@ final class BestPlanSearch {
   private static final int WORKERS = 4;
   private static final int ATTEMPTS = 90;
   private static final double BASELINE_CUT_OFF = 200;
+  private static final int TIMINGS = 3;
 
   /** A class as it stood when the search was asked for. */
   private record Subject(KnownClass knownClass, Selection selection, long queries) {
@@ -48,12 +54,16 @@ final class BestPlanSearch {
     }
   }
 
+  /** Mean times of a run, in milliseconds. The best is the least of three plans'. */
+  private record Times(double chosen, double baseline, double best) {}
+
   /** Mean work of a run, in microseconds. */
   private record Finding(
       Subject subject,
       double chosen,
       double baseline,
       double best,
+      Times times,
       int plans,
       Choices inUse,
       Choices winner) {}
@@ -157,9 +167,37 @@ final class BestPlanSearch {
         chosen / runs,
         baseline / runs,
         best / runs,
+        time(trial, selection, selector.prepare(knownClass, winner), panel, chosen),
         tried.size(),
         knownClass.cost(selection.catalog(), learned, selection.plan().choices()),
         knownClass.cost(selection.catalog(), learned, winner));
+  }
+
+  /** The plans take turns on each query, and the least of a few times counts. */
+  private static Times time(
+      Trial trial,
+      Selection selection,
+      PreparedPlan winner,
+      List<QuerySample.Recent> panel,
+      double chosenMicros) {
+    Map<String, PreparedPlan> plans = new LinkedHashMap<>();
+    Stream.of(selection.plan(), selection.baseline(), winner)
+        .forEach(plan -> plans.putIfAbsent(plan.id(), plan));
+    Map<String, Double> millis = new HashMap<>();
+    for (QuerySample.Recent recent : panel) {
+      Map<String, Long> least = new HashMap<>();
+      for (int turn = 0; turn < (plans.size() == 1 ? 1 : TIMINGS); turn++) {
+        for (PreparedPlan plan : plans.values()) {
+          long nanos = trial.run(plan, recent, BASELINE_CUT_OFF * chosenMicros).nanos();
+          least.merge(plan.id(), nanos, Math::min);
+        }
+      }
+      least.forEach((plan, nanos) -> millis.merge(plan, nanos / 1e6 / panel.size(), Double::sum));
+    }
+    return new Times(
+        requireNonNull(millis.get(selection.plan().id())),
+        requireNonNull(millis.get(selection.baseline().id())),
+        Collections.min(millis.values()));
   }
 
   /** In turn: the model's best, a plan for a far-fetched world, and a plan that owes it nothing. */
@@ -192,6 +230,12 @@ final class BestPlanSearch {
     Map<String, Object> report = new LinkedHashMap<>();
     report.put("regret", chosen / weighted(Finding::best));
     report.put("baselineRegret", weighted(Finding::baseline) / weighted(Finding::best));
+    report.put(
+        "meanMillis",
+        Reports.object(
+            "chosen", meanMillis(Times::chosen),
+            "baseline", meanMillis(Times::baseline),
+            "best", meanMillis(Times::best)));
     report.put("classesSearched", findings.size());
     report.put("shareOfQueries", weighted(_ -> 1) / Math.max(1, allQueries));
     report.put(
@@ -234,6 +278,10 @@ final class BestPlanSearch {
                             found.subject().knownClass().shape.outline, found.winner(), null)))
             .toList());
     return report;
+  }
+
+  private double meanMillis(ToDoubleFunction<Times> time) {
+    return weighted(found -> time.applyAsDouble(found.times())) / weighted(_ -> 1);
   }
 
   private double weighted(ToDoubleFunction<Finding> value) {

@@ -1,5 +1,6 @@
 package dev.hindsight.learning;
 
+import java.util.Collection;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
@@ -243,6 +244,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
         Reports.explanation(knownClass, selection, plan, PlanSource.BASELINE, actual);
     Reports.addTimes(report, clock);
     Reports.addShortcuts(report, shortcuts);
+    Reports.addPlanned(report, engine.explainShortcuts(query.on(ServingCopy.NONE), plan));
     Reports.hideEstimates(report);
     return report;
   }
@@ -278,6 +280,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
     Map<String, Object> report = Reports.explanation(knownClass, selection, costed, source, actual);
     Reports.addTimes(report, clock);
     Reports.addShortcuts(report, shortcuts);
+    Reports.addPlanned(report, engine.explainShortcuts(query, plan));
     return report;
   }
 
@@ -333,10 +336,18 @@ public final class Learner implements QueryRunner, AutoCloseable {
     return shape(id);
   }
 
-  /** Searches for the best plans for about this long, and compares the ones in use with them. */
-  public Map<String, Object> regret(int seconds) {
+  /**
+   * Searches for the best plans for about this long, and compares the ones in use with them.
+   *
+   * @param only the id of the one shape to search, or null for all
+   */
+  public Map<String, Object> regret(int seconds, @Nullable String only) {
     return Fiber.await(
-        ask(() -> new BestPlanSearch(laboratory, selector, shapes.all(), seconds).start()));
+        ask(
+            () -> {
+              Collection<KnownShape> some = only == null ? shapes.all() : List.of(known(only));
+              return new BestPlanSearch(laboratory, selector, some, seconds).start();
+            }));
   }
 
   /** Values by Prometheus name, a moment old. Names that end in {@code _total} are counters. */

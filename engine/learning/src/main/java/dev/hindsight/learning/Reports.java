@@ -1,5 +1,6 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.query.plan.PlannedShortcuts;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -95,9 +96,8 @@ final class Reports {
     return report;
   }
 
-  @SuppressWarnings("unchecked") // They are what steps() made.
   static void addTimes(Map<String, Object> explanation, StepClock clock) {
-    for (var step : (List<Map<String, Object>>) requireNonNull(explanation.get("steps"))) {
+    for (Map<String, Object> step : stepsOf(explanation)) {
       Long nanos = clock.nanos((Integer) requireNonNull(step.get("item")));
       if (nanos != null) {
         step.put("actualMillis", rounded(nanos / 1e6));
@@ -108,12 +108,27 @@ final class Reports {
   /** Names the shortcuts that an analysis took in the gateway, if it took any. */
   static void addShortcuts(Map<String, Object> explanation, Set<Shortcut> shortcuts) {
     if (!shortcuts.isEmpty()) {
-      explanation.put(
-          "shortcuts",
-          shortcuts.stream()
-              .map(each -> each.name().toLowerCase(Locale.ROOT).replace('_', ' '))
-              .toList());
+      explanation.put("shortcuts", names(shortcuts));
     }
+  }
+
+  /** Names, at each step, the shortcuts that it is set to take. */
+  static void addPlanned(Map<String, Object> explanation, PlannedShortcuts planned) {
+    for (Map<String, Object> step : stepsOf(explanation)) {
+      Set<Shortcut> own = planned.of((Integer) requireNonNull(step.get("item")));
+      if (!own.isEmpty()) {
+        step.put("plannedShortcuts", names(own));
+      }
+    }
+  }
+
+  private static List<String> names(Set<Shortcut> shortcuts) {
+    return shortcuts.stream().map(each -> name(each).replace('_', ' ')).toList();
+  }
+
+  @SuppressWarnings("unchecked") // They are what steps() made.
+  private static List<Map<String, Object>> stepsOf(Map<String, Object> explanation) {
+    return (List<Map<String, Object>>) requireNonNull(explanation.get("steps"));
   }
 
   /** Classes and estimates are for users who may read every store. */

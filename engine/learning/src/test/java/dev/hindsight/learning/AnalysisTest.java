@@ -1,5 +1,8 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.catalog.Degrees;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.core.Term;
 import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -92,6 +95,55 @@ class AnalysisTest {
       assertEquals(4, rows.size(), chain);
       assertTrue(rows.getFirst() > 0 && rows.getLast() == 3, chain + " shows " + rows);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          DISTINCT ?y { ?x :maker# :maker7 . ?r :about# ?x ; :site# ?s . ?s :town# ?y } | site | merged rows
+          ?x (COUNT(*) AS ?n) { ?x :maker# :maker7 . ?r :about# ?x ; :site# ?s . ?s :town# ?y } GROUP BY ?x | town | counted branch
+          DISTINCT ?x { ?x :maker# :maker7 . ?r :about# ?x ; :site# ?s . ?s :town# ?y } | town | tested branch
+          DISTINCT ?y { ?x :maker# :maker7 . ?r :about# ?x . ?r :site#+ ?y } | PATH | merged starts
+          """)
+  void anExplanationNamesEachStepsShortcutsWithoutRunningIt(
+      String select, String step, String shortcut) {
+    for (String place : List.of("In", "Apart")) {
+      List<?> planned = planned(query(select.replace("#", place), true), step);
+      assertTrue(planned.contains(shortcut), place + " plans " + planned);
+    }
+    // One store runs it all.
+    List<?> inStore = planned(query(select.replace("#", "In"), false), step);
+    assertTrue(inStore.contains(shortcut), "the store plans " + inStore);
+  }
+
+  @Test
+  void anExplanationNamesIntersectionsAndZips() {
+    stores.insert(
+        0,
+        IntStream.range(0, 900)
+            .mapToObj(i -> quad(0, "n" + i / 30, "next", "n" + i % 30))
+            .toList());
+    Degrees degrees = new Degrees(3_000, 3_000.0 * 900, Map.of());
+    stores.count(0, Term.iri("urn:x:next"), new Counts(90_000, degrees, degrees));
+    String triangle = "* { ?a :next ?b . ?b :next ?c . ?c :next ?a }";
+    assertEquals(List.of("intersection", "intersection"), planned(query(triangle, true), "next"));
+    String star =
+        "?a (COUNT(DISTINCT ?b) AS ?n) (COUNT(DISTINCT ?c) AS ?m)"
+            + " { :n1 :next ?a . ?a :next ?b . ?c :next ?a } GROUP BY ?a";
+    assertTrue(planned(query(star, true), "next").contains("zipped branches"));
+    assertEquals(List.of(), planned(query("* { ?a :next ?b . ?b :next ?c }", true), "next"));
+  }
+
+  private static List<?> planned(Query query, String text) {
+    return ((List<?>) learner.explain(query, false).get("steps"))
+        .stream()
+            .map(step -> (Map<?, ?>) step)
+            .filter(step -> step.get("step").toString().contains(text))
+            .filter(step -> step.containsKey("plannedShortcuts"))
+            .flatMap(step -> ((List<?>) step.get("plannedShortcuts")).stream())
+            .toList();
   }
 
   @Test

@@ -440,7 +440,7 @@ class LearnerTest {
   void reportsShowNoConstants() {
     learn(learner);
 
-    String reports = "" + learner.shapes() + learner.shape(shapeId()) + learner.regret(1);
+    String reports = "" + learner.shapes() + learner.shape(shapeId()) + learner.regret(1, shapeId());
 
     assertTrue(reports.contains("urn:x:has"));
     assertFalse(reports.contains(misjudged));

@@ -34,7 +34,7 @@ final class BranchCounts {
 
   private BranchCounts(int[] keys) {
     this.keys = keys;
-    known = new TupleSet(keys.length);
+    known = TupleSet.roomy(keys.length);
   }
 
   /** Takes rows past the branch that begins at a step. */
@@ -81,12 +81,13 @@ final class BranchCounts {
       forget(run);
     }
     int first = known.size();
+    long held = bytes();
     int[] numbers = new int[rows.size()];
     known.expect(numbers.length / 2).addAll(rows.columns(keys), 0, numbers.length, numbers);
     int fresh = known.size() - first;
     payoff.found(numbers.length - fresh, numbers.length, unread.worth(), known.hashed());
     run.passed(numbers.length);
-    run.reserve(JoinTable.bytes(keys.length + 2, fresh));
+    run.reserve(bytes() - held);
     if (fresh > 0) {
       workOut(passage, unread.branch(), rows.columns().length, first);
     }
@@ -140,12 +141,12 @@ final class BranchCounts {
   }
 
   private long bytes() {
-    return JoinTable.bytes(keys.length + 2, known.size());
+    return known.bytes(2);
   }
 
   private void forget(Run run) {
     run.release(bytes());
-    known = new TupleSet(keys.length);
+    known = TupleSet.roomy(keys.length);
     counts = new long[0];
   }
 }

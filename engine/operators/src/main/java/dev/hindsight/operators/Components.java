@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Components(ConjunctionMembers members) {
   /** A member with a higher fan-out multiplies rows. */
-  private static final double MULTIPLYING = 1.25;
+  static final double MULTIPLYING = 1.25;
 
   /** A branch with a higher fan-out has several values for some rows. */
   private static final double MANY_VALUED = 1.05;

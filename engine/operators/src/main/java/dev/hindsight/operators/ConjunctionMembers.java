@@ -114,14 +114,7 @@ final class ConjunctionMembers {
     components = merging == null ? null : new Components(this);
     readers =
         merging == null ? new long[0] : merging.readers().stream().mapToLong(this::mask).toArray();
-    domains = new double[slots.length];
-    Arrays.fill(domains, Double.POSITIVE_INFINITY);
-    for (int at = 0; merging != null && at < merging.variables().length; at++) {
-      int variable = Arrays.binarySearch(slots, merging.variables()[at]);
-      if (variable >= 0) {
-        domains[variable] = merging.domains()[at];
-      }
-    }
+    domains = merging == null ? new double[0] : merging.domains();
   }
 
   /** In order, each once. */
@@ -204,7 +197,15 @@ final class ConjunctionMembers {
 
   /** Whether a step may give one row with a count, in place of equal ones. */
   boolean mayCount() {
-    return components != null && isCounted() && merging().leastRows() != Integer.MAX_VALUE;
+    return mayMerge() && isCounted();
+  }
+
+  boolean mayDropRepeats() {
+    return mayMerge() && !isCounted();
+  }
+
+  private boolean mayMerge() {
+    return components != null && merging().leastRows() != Integer.MAX_VALUE;
   }
 
   /**
@@ -214,8 +215,7 @@ final class ConjunctionMembers {
    * @param outer the variables that some of those rows bind
    */
   boolean needsOnlyKeys(long side, long outer, long before, long placed) {
-    return components != null
-        && merging().leastRows() != Integer.MAX_VALUE
+    return mayMerge()
         && (side & ~outer & live(placed)) == 0
         && (side & outer & ~bound(before)) == 0;
   }
@@ -224,11 +224,20 @@ final class ConjunctionMembers {
     return merging().counted();
   }
 
-  /** About how many values some variables can have together. */
-  double domain(long variables) {
+  /** About how many values some variables can have together in rows that match some members. */
+  double domain(long variables, long matched) {
     double product = 1;
     for (long rest = variables; rest != 0; rest &= rest - 1) {
-      product *= domains[Long.numberOfTrailingZeros(rest)];
+      int slot = slots[Long.numberOfTrailingZeros(rest)];
+      double least = Double.POSITIVE_INFINITY;
+      for (long some = matched; some != 0; some &= some - 1) {
+        int member = Long.numberOfTrailingZeros(some);
+        if (2 * member + 1 < domains.length && operators[member] instanceof MatchOperator pattern) {
+          least = pattern.slot(0) == slot ? Math.min(least, domains[2 * member]) : least;
+          least = pattern.slot(2) == slot ? Math.min(least, domains[2 * member + 1]) : least;
+        }
+      }
+      product *= least;
     }
     return product;
   }

@@ -85,7 +85,7 @@ final class ConjunctionOperator implements Operator {
 
     private JoinStep adviceAt(Lookahead.Halt halt) {
       boolean isFirst = lookahead == null;
-      lookahead = lookahead == null ? new Lookahead(members, run, input, readsBefore) : lookahead;
+      lookahead = lookahead == null ? new Lookahead(members, run, input, sides, readsBefore) : lookahead;
       JoinStep known = isFirst ? recent.take(halt) : null;
       if (known != null) {
         lookahead.met(halt);
@@ -281,7 +281,7 @@ final class ConjunctionOperator implements Operator {
         JoinStep best =
             adviceAt(
                 new Lookahead.Halt(
-                    step, rows, row, ofRow, inAll, firstMember, mayRestart, ~sides.dear()));
+                    step, rows, row, ofRow, inAll, firstMember, mayRestart));
         if (best.placed() != step.placed()) {
           restart = best;
           restartsLeft--;
@@ -289,7 +289,7 @@ final class ConjunctionOperator implements Operator {
         }
         if (best.member() != step.member()
             || (!sides.isDear(best.member())
-                && rows.size() >= SideJoin.LEAST_ROWS
+                && sides.mayPay(best.member(), rows)
                 && sideAt(best) != null)) {
           detour = best;
           return -1;

@@ -63,6 +63,11 @@ final class CostedPrefix {
 
   private @Nullable Side side;
 
+  /** The side that its last member ends, as a {@link SideJoin}, and what that costs to build. */
+  private @Nullable Side closed;
+
+  private double closedCost;
+
   /** Negative until it is needed. */
   private long leaves = -1;
 
@@ -157,17 +162,21 @@ final class CostedPrefix {
   private double distinct(long some, double most) {
     long variables = some & bound;
     if (previous == null || variables == 0) {
-      return Math.min(most, members.domain(variables));
+      // What a join is given is taken to be of the kind that its members ask about.
+      long given = variables & ~members.mentionsOf(placed);
+      return Math.min(
+          most, members.domain(variables & ~given, placed) * members.domain(given, members.all));
     }
     long fresh = variables & members.mentions(member) & ~previous.bound;
     if (fresh == 0) {
-      return Math.min(most, previous.distinct(variables));
+      double possible = members.domain(variables, 1L << member);
+      return Math.min(Math.min(most, possible), previous.distinct(variables));
     }
     double reached = fanOut * previous.distinct(variables | members.mentions(member));
     double possible =
         Long.bitCount(variables) > MOST_COMBINED
-            ? members.domain(variables)
-            : members.domain(fresh) * previous.distinct(variables);
+            ? members.domain(variables, placed)
+            : members.domain(fresh, 1L << member) * previous.distinct(variables);
     return Math.min(most, Math.min(reached, possible));
   }
 
@@ -181,6 +190,19 @@ final class CostedPrefix {
   /** What any order that begins so will cost: each row will be looked up at least once more. */
   double least() {
     return placed == members.all ? cost : cost + (side == null ? pending : rows / side.start.rows);
+  }
+
+  /** Tells a join which sides this order counts on. */
+  void promiseSides(SideJoins sides) {
+    for (CostedPrefix at = this; at.previous != null; at = at.previous) {
+      if (at.closed != null) {
+        CostedPrefix first = at;
+        while (first.previous != at.closed.start) {
+          first = requireNonNull(first.previous);
+        }
+        sides.expect(first.member, (long) (at.closedCost / (MATCH_COST + HASH_COST)));
+      }
+    }
   }
 
   /** See {@link ConjunctionMembers#leaves}. */
@@ -248,6 +270,8 @@ final class CostedPrefix {
     if (own > open.mostCost || hashed > SideJoin.mostRows(scouts.batchRows(), onlyTests) / 2.0) {
       return;
     }
+    closed = open;
+    closedCost = own;
     if (onlyTests) {
       rows = open.start.rows * -Math.expm1(-made / open.start.rows);
       pending = rows;
@@ -296,7 +320,12 @@ final class CostedPrefix {
   private CostedPrefix then(int next, SampleMatches matches) {
     long most = members.needsOneMatch(next, placed) ? 1 : Long.MAX_VALUE;
 
-    CostedPrefix longer = new CostedPrefix(this, next, fanOut(matches.degrees, most), 1);
+    double fanOut = fanOut(matches.degrees, most);
+    if (most > 1 && scouts.isThorough() && !anyMatches(matches.degrees)) {
+      // The few rows that have a match have a whole list.
+      fanOut *= scouts.usualList(members, next, placed);
+    }
+    CostedPrefix longer = new CostedPrefix(this, next, fanOut, 1);
     if (isLeaf(next)) {
       longer.weigh(matches.degrees, most);
     } else {
@@ -341,6 +370,15 @@ final class CostedPrefix {
       longer.goOn(values, degrees);
     }
     return longer;
+  }
+
+  private boolean anyMatches(long[] degrees) {
+    for (int scout = 0; scout < weights.length; scout++) {
+      if (weights[scout] > 0 && degrees[scout] > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private double fanOut(long[] degrees, long most) {

@@ -24,6 +24,9 @@ final class Cutoff {
   /** It begins once a part in so many of a full batch has come. */
   private static final int LEAST_PART_OF_BATCH = 16;
 
+  /** With fewer, the key is not fetched early. */
+  private static final int ROWS_PER_NEEDED = 4;
+
   private static final int SLICE_GROWTH = 4;
   private static final long MOST_KEY_BYTES = 8 << 20;
 
@@ -101,6 +104,19 @@ final class Cutoff {
 
   boolean isReached(List<?> steps, Batch input, Batch output) {
     return hasKey(output) && !hasKey(input) && outerSteps.contains(steps);
+  }
+
+  /**
+   * The one slot that some rows lack to be ranked, if they are enough to gain by that and these are
+   * steps that every row takes. Otherwise {@link MatchOperator#NO_SLOT}.
+   */
+  int keyAwaited(Run run, List<?> steps, Batch rows) {
+    return keySlots.length == 1
+            && rows.size() > Math.max(ROWS_PER_NEEDED * plan.needed(), run.batchRows() / LEAST_PART_OF_BATCH)
+            && !hasKey(rows)
+            && outerSteps.contains(steps)
+        ? keySlots[0]
+        : MatchOperator.NO_SLOT;
   }
 
   private boolean hasKey(Batch rows) {

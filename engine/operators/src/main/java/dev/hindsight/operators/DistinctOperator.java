@@ -34,7 +34,7 @@ record DistinctOperator(Operator source, int[] slots, boolean spills, boolean or
   private final class Seen implements Sink, IdHolder, AutoCloseable {
     private final Run run;
     private final Sink sink;
-    private TupleSet tuples = new TupleSet(slots.length);
+    private TupleSet tuples = TupleSet.roomy(slots.length);
     private @Nullable ExternalSort spilled;
     private long numbered;
 
@@ -47,8 +47,9 @@ record DistinctOperator(Operator source, int[] slots, boolean spills, boolean or
     public boolean accept(Batch batch) {
       int[][] columns = batch.columns(slots);
       int[] rows = new int[batch.size()];
+      long held = bytes();
       Batch fresh = batch.keep(rows, tuples.expect(rows.length).addNew(columns, rows));
-      run.reserve(JoinTable.bytes(slots.length, fresh.size()));
+      run.reserve(bytes() - held);
       boolean wanted = spilled != null || fresh.pushTo(sink);
       if (wanted && spills && run.shouldSpill(bytes())) {
         giveUpIds();
@@ -57,7 +58,7 @@ record DistinctOperator(Operator source, int[] slots, boolean spills, boolean or
     }
 
     private long bytes() {
-      return JoinTable.bytes(slots.length, tuples.size());
+      return tuples.bytes(0);
     }
 
     @Override
@@ -74,7 +75,7 @@ record DistinctOperator(Operator source, int[] slots, boolean spills, boolean or
             passed ? PASSED : ByteBuffer.allocate(Long.BYTES).putLong(numbered++).array());
       }
       run.release(bytes());
-      tuples = new TupleSet(slots.length);
+      tuples = TupleSet.roomy(slots.length);
     }
 
     boolean finish(int width) {

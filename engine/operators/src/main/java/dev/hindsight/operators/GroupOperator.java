@@ -106,7 +106,7 @@ final class GroupOperator implements Operator {
     private final Run run;
     private final int width;
     private final Accumulator[] accumulators = new Accumulator[factories.size()];
-    private TupleSet groups = new TupleSet(keys.length);
+    private TupleSet groups = TupleSet.roomy(keys.length);
     private long reservedBytes;
     private long rowsTaken;
 
@@ -198,7 +198,7 @@ final class GroupOperator implements Operator {
 
     private void took(long rows) {
       rowsTaken += rows;
-      long bytes = JoinTable.bytes(keys.length, groups.size());
+      long bytes = groups.bytes(0);
       for (Accumulator accumulator : accumulators) {
         bytes += accumulator.bytesUsed();
       }
@@ -227,7 +227,7 @@ final class GroupOperator implements Operator {
         long records = spilled.add(groups, accumulators);
         shrinks &= 2 * records < rowsTaken * Math.max(1, accumulators.length);
         rowsTaken = 0;
-        groups = new TupleSet(keys.length);
+        groups = TupleSet.roomy(keys.length);
         Arrays.setAll(accumulators, i -> factories.get(i).get());
         run.release(reservedBytes);
         reservedBytes = 0;

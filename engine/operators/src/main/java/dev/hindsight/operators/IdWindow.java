@@ -20,8 +20,10 @@ record IdWindow(int least, int[] cells) {
 
   /**
    * An empty window over nearly all of the first so many ids, or none if they are too scattered.
+   *
+   * @param mayBeSparse whether it may take more memory than a hash table would
    */
-  static IdWindow around(int[] ids, int count) {
+  static IdWindow around(int[] ids, int count, boolean mayBeSparse) {
     if (count < LEAST_IDS) {
       return NONE;
     }
@@ -36,13 +38,18 @@ record IdWindow(int least, int[] cells) {
     long most =
         Math.max(
             (long) CELLS_PER_ID * count,
-            Math.min(MOST_SPARSE_CELLS, (long) SPARSE_CELLS_PER_ID * count));
+            mayBeSparse ? Math.min(MOST_SPARSE_CELLS, (long) SPARSE_CELLS_PER_ID * count) : 0);
     long length = Math.min(most, rises ? 4 * span : span + span / 2);
     return length < span + span / 4
             || low - span / 4 < Integer.MIN_VALUE
             || low + length > Integer.MAX_VALUE
         ? NONE
         : new IdWindow((int) (low - span / 4), new int[(int) length]);
+  }
+
+  /** What it takes beyond a hash table of so many ids. */
+  long sparseBytes(int count) {
+    return Integer.BYTES * Math.max(0, cells.length - (long) CELLS_PER_ID * count);
   }
 
   boolean has(int id) {

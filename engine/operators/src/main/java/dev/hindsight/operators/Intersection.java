@@ -80,8 +80,7 @@ final class Intersection {
     if (closing == null || (step.rivals() >>> closing.member() & 1) == 0 || run.announces()) {
       return null;
     }
-    if ((step.fanOut() > 0 ? step.fanOut() : members.guess(step.member(), step.placed()))
-        < LEAST_FAN_OUT) {
+    if (!pays(members, step)) {
       return null;
     }
     int slot = openEnd((MatchOperator) members.operators[step.member()], rows);
@@ -93,6 +92,11 @@ final class Intersection {
     return run.firstMatches(rows) == null || needsOneMatch(closing, slot)
         ? new Intersection(run, members, step, rows, slot)
         : null;
+  }
+
+  static boolean pays(ConjunctionMembers members, JoinStep step) {
+    return step.expectedFanOut(members)
+        >= LEAST_FAN_OUT;
   }
 
   private static boolean needsOneMatch(JoinStep closing, int slot) {

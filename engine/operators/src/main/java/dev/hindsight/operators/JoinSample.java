@@ -97,6 +97,14 @@ final class JoinSample {
     return areAllAtHand() && count * count * BATCH_PER_WALKING_SQUARE >= run.batchRows();
   }
 
+  /** About how many matches a pattern has for a key that has any, once some members have run. */
+  double usualList(ConjunctionMembers members, int member, long placed) {
+    long keys = members.mentions(member) & members.bound(placed);
+    return keys == 0 || members.fresh(member, placed) == 0
+        ? 1
+        : Math.max(1, ((MatchOperator) members.operators[member]).estimate(run) / members.domain(keys, 1L << member));
+  }
+
   /** Where one of a join's walks leads the scouts. It is taken once for the same starts. */
   WalkSample along(ConjunctionMembers members, int member, int[][] columns) {
     int start = members.walkStart(member);

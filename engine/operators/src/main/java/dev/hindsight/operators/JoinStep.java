@@ -82,6 +82,27 @@ record JoinStep(
         && ((next.factoring != null && next.factoring.needsAllRows()) || next.needsAllRows());
   }
 
+  /** By a sample, or else by the optimizer. */
+  double expectedFanOut(ConjunctionMembers members) {
+    return fanOut > 0 ? fanOut : members.guess(member, placed);
+  }
+
+  /** This order with a later step that only adds a value moved to the front. */
+  JoinStep advancing(JoinStep later, ConjunctionMembers members) {
+    int[] order = new int[members.count - Long.bitCount(placed)];
+    double[] fanOuts = new double[order.length];
+    order[0] = later.member;
+    fanOuts[0] = 1;
+    int count = 1;
+    for (JoinStep step = this; step != null; step = step.next) {
+      if (step.member != later.member) {
+        order[count] = step.member;
+        fanOuts[count++] = step.fanOut;
+      }
+    }
+    return of(members, order, fanOuts);
+  }
+
   /** This order with a later member moved to the front. */
   JoinStep startingWith(int first, ConjunctionMembers members) {
     int[] order = new int[members.count - Long.bitCount(placed)];

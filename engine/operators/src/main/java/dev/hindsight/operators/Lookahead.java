@@ -35,7 +35,6 @@ final class Lookahead {
    * @param ofRow about how many those are
    * @param inAll the same with those of the batch's earlier rows
    * @param firstMember where the order that led here began
-   * @param sides the members at which a {@link SideJoin} may begin
    */
   record Halt(
       JoinStep step,
@@ -44,8 +43,7 @@ final class Lookahead {
       long ofRow,
       long inAll,
       int firstMember,
-      boolean mayRestart,
-      long sides) {}
+      boolean mayRestart) {}
 
   /** An order, and about how many look-ups it saves and takes. */
   record Advice(JoinStep step, double saving, double cost) {}
@@ -73,6 +71,7 @@ final class Lookahead {
   private final ShardRun run;
   private final Batch input;
 
+  private final SideJoins sides;
   private final long readsBefore;
 
   /**
@@ -87,7 +86,8 @@ final class Lookahead {
 
   private final PriorityQueue<Way> open = new PriorityQueue<>();
 
-  Lookahead(ConjunctionMembers members, ShardRun run, Batch input, long readsBefore) {
+  Lookahead(ConjunctionMembers members, ShardRun run, Batch input, SideJoins sides, long readsBefore) {
+    this.sides = sides;
     this.readsBefore = readsBefore;
     this.members = members;
     this.run = run;
@@ -118,11 +118,9 @@ final class Lookahead {
         leg = leg.next()) {
       onward = onward.then(leg.member());
     }
-    if (onward.least() <= bar) {
-      return new Advice(legs(onward), 0, onward.cost);
-    }
-
-    return new Advice(legs(way.end), onward.least() - way.end.cost, way.end.cost);
+    CostedPrefix best = onward.least() <= bar ? onward : way.end;
+    best.promiseSides(sides);
+    return new Advice(legs(best), onward.least() - best.least(), best.cost);
   }
 
   /** The scouts of a join that has no rows in hand. */
@@ -164,7 +162,9 @@ final class Lookahead {
   }
 
   static int scoutsFor(double cost) {
-    return Math.clamp((long) Math.sqrt(cost) / 2, LEAST_SCOUTS, MOST_SCOUTS);
+    // A search for a dear join also weighs more orders, so its scouts must grow more slowly.
+    double wanted = Math.min(Math.sqrt(cost) / 2, 2 * Math.cbrt(cost));
+    return Math.clamp((long) wanted, LEAST_SCOUTS, MOST_SCOUTS);
   }
 
   /** The cheapest whole order, or null if there are more than the stake is worth. */
@@ -197,7 +197,7 @@ final class Lookahead {
   /** Offers the first step of every way, and returns the rows in hand. */
   private CostedPrefix begin(Halt halt, int count) {
     open.clear();
-    JoinSample scouts = new JoinSample(run, count, null, halt.sides, input.size());
+    JoinSample scouts = new JoinSample(run, count, null, ~sides.dear(), input.size());
     JoinStep leg = halt.step;
     // A row that brings most of the matches must not be missed, nor be taken for the usual one.
     int onHub = 2 * halt.ofRow > halt.inAll ? count / 2 : 0;

@@ -30,7 +30,7 @@ final class MergeTable {
 
   private int width;
   private int[] slots = {};
-  private TupleSet tuples = new TupleSet(0);
+  private TupleSet tuples = TupleSet.roomy(0);
   private long[] counts = {};
   private long bytes;
 
@@ -93,7 +93,7 @@ final class MergeTable {
     TupleSet held = tuples;
     long[] theirCounts = counts;
     int from = passed;
-    tuples = new TupleSet(slots.length);
+    tuples = TupleSet.roomy(slots.length);
     counts = new long[0];
     passed = 0;
     boolean wanted = pass(held, theirCounts, from);
@@ -127,7 +127,7 @@ final class MergeTable {
         IntStream.range(0, width)
             .filter(slot -> isKey(rows, slot) || Arrays.binarySearch(slots, slot) >= 0)
             .toArray();
-    tuples = new TupleSet(slots.length);
+    tuples = TupleSet.roomy(slots.length);
     return wanted;
   }
 
@@ -136,6 +136,7 @@ final class MergeTable {
     int[][] columns = rows.columns(slots);
     int[] numbers = new int[rows.size()];
     int first = tuples.size();
+    long held = tuples.bytes(2);
     int done = 0;
     tuples.expect(numbers.length / 2);
     do {
@@ -159,7 +160,7 @@ final class MergeTable {
     }
     rowsSeen += done;
     run.passed(done);
-    long more = JoinTable.bytes(slots.length + 2, tuples.size() - first);
+    long more = tuples.bytes(2) - held;
     bytes += more;
     run.reserve(more);
     return done;

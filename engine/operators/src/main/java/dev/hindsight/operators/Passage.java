@@ -94,9 +94,39 @@ abstract class Passage implements IdHolder {
    */
   final boolean passOn(List<?> steps, Batch input, Batch output, @Nullable JoinStep next) {
     Cutoff cutoff = run.cutoffAfter(steps, input, output);
+    if (cutoff == null && next != null && !members.isFixed) {
+      return follow(keyFirst(next, run.keyAwaited(steps, output), output), output);
+    }
     return (cutoff == null || next == null)
         ? follow(next, output)
         : cutoff.admit(run, output, rows -> follow(next, rows), () -> flushFrom(next));
+  }
+
+  /**
+   * An order in which the pattern that gives rows their sort key comes at once, if it can run and
+   * dear steps stand before it. Those then get only the rows that a {@link Cutoff} leaves.
+   */
+  private JoinStep keyFirst(JoinStep step, int keySlot, Batch rows) {
+    boolean isWorthIt = false;
+    for (JoinStep at = step; keySlot != MatchOperator.NO_SLOT && at != null; at = at.next()) {
+      if (members.operators[at.member()] instanceof MatchOperator pattern
+          && pattern.slot(2) == keySlot) {
+        if (isWorthIt
+            && pattern.isPlain()
+            && pattern.isGiven(rows, 0)
+            && members.isReady(at.member(), step.placed())
+            && at.expectedFanOut(members) <= Components.MULTIPLYING) {
+          run.took(Shortcut.SORT_KEY_FIRST);
+          return step.advancing(at, members);
+        }
+        break;
+      }
+      isWorthIt |=
+          members.operators[at.member()] instanceof MatchOperator
+              ? at.expectedFanOut(members) > Components.MULTIPLYING
+              : members.inlineRows(at.member()) == 0;
+    }
+    return step;
   }
 
   /** Passes on the rows that wait at a step, or after it. */

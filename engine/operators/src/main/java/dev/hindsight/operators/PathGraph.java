@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * the order that they were found.
  */
 final class PathGraph {
-  private static final int NODE_BYTES = 24;
   private static final int EDGE_BYTES = 16;
   private static final int PLAIN_WORK_PER_ROW = 16;
 
@@ -41,7 +40,7 @@ final class PathGraph {
     this.run = run;
     this.plan = plan;
     this.width = width;
-    nodes = new TupleSet(1 + plan.carried().length);
+    nodes = TupleSet.roomy(1 + plan.carried().length);
     forward = new Side(step, plan.from());
     backward = stepBack == null && !listsBack ? null : new Side(stepBack, plan.to());
   }
@@ -67,9 +66,9 @@ final class PathGraph {
   int[] nodesOf(Batch batch, int slot) {
     int[][] columns = batch.columns(slotsOfNode(slot));
     int[] numbers = new int[batch.size()];
-    int before = nodes.size();
+    long held = nodes.bytes(0);
     nodes.expect(numbers.length).addAll(columns, 0, numbers.length, numbers);
-    run.reserve((long) NODE_BYTES * (nodes.size() - before));
+    run.reserve(nodes.bytes(0) - held);
     return numbers;
   }
 

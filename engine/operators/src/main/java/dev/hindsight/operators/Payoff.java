@@ -16,13 +16,15 @@ public final class Payoff {
   private static final int SKIPPED_PER_SEARCHED = 7;
 
   private long searched;
+  private long skipped;
   private long skipping;
 
   /** How many of the next so many rows are to go unsearched. */
   public int skip(int rows) {
-    int skipped = (int) Math.min(rows, skipping);
-    skipping -= skipped;
-    return skipped;
+    int count = (int) Math.min(rows, skipping);
+    skipping -= count;
+    skipped += count;
+    return count;
   }
 
   /**
@@ -32,6 +34,8 @@ public final class Payoff {
   public void found(int repeats, int rows, double worth, int hashed) {
     double searchCost = hashed > MOST_CACHED ? FAR_SEARCH_COST : SEARCH_COST;
     searched += rows;
-    skipping = repeats * worth < rows * searchCost ? SKIPPED_PER_SEARCHED * searched : 0;
+    // A table finds repeats in proportion to its size, and would have had the rows that it skipped.
+    double ifWhole = Math.min(rows, repeats * (1 + (double) skipped / searched));
+    skipping = ifWhole * worth < rows * searchCost ? SKIPPED_PER_SEARCHED * searched : 0;
   }
 }

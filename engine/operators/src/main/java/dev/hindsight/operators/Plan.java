@@ -256,14 +256,14 @@ public sealed interface Plan {
    *     dropped.
    * @param readers the sets of variables that are needed in one row, if that is not all that are
    *     kept
-   * @param domains about how many values each of the {@code variables} has in the data
+   * @param domains for each member in turn, about how many subjects and how many objects it has in
+   *     the data; infinite or missing where that is not known
    * @param leastRows fewer rows than this at a time are joined plainly
    */
   record Merging(
       int countSlot,
       boolean counted,
       List<int[]> readers,
-      int[] variables,
       double[] domains,
       int leastRows) {
     public static final int SLOTS = 3;

@@ -241,8 +241,7 @@ public final class PlanCodec {
 
   private static Encoder merging(Encoder out, Plan.Merging merging) {
     out.number(merging.countSlot()).bool(merging.counted()).list(merging.readers(), Encoder::ints);
-    out.ints(merging.variables());
-    Arrays.stream(merging.domains()).forEach(out::real);
+    out.list(Arrays.stream(merging.domains()).boxed().toList(), Encoder::real);
     return out.number(merging.leastRows());
   }
 
@@ -250,10 +249,8 @@ public final class PlanCodec {
     int countSlot = in.natural();
     boolean counted = in.bool();
     List<int[]> readers = in.list(PlanCodec::slots);
-    int[] variables = in.ints();
-    double[] domains = new double[variables.length];
-    Arrays.setAll(domains, _ -> in.real());
-    return new Plan.Merging(countSlot, counted, readers, variables, domains, in.natural());
+    double[] domains = in.list(Decoder::real).stream().mapToDouble(Double::doubleValue).toArray();
+    return new Plan.Merging(countSlot, counted, readers, domains, in.natural());
   }
 
   private static Encoder optional(Encoder out, @Nullable Plan plan) {

@@ -460,6 +460,11 @@ public abstract class Run implements Scope {
     return cutoff != null && cutoff.isReached(steps, input, output) ? cutoff : null;
   }
 
+  /** See {@link Cutoff#keyAwaited}. */
+  final int keyAwaited(List<?> steps, Batch rows) {
+    return cutoff == null ? MatchOperator.NO_SLOT : cutoff.keyAwaited(this, steps, rows);
+  }
+
   /** Counts another run's rows as its own. */
   final void absorbCounts(Run other) {
     for (int item = 0; item < rowsIn.length; item++) {

@@ -70,6 +70,9 @@ public enum Shortcut {
   /** Rows that sort behind those which a LIMIT needs were dropped before the end of their join. */
   CUTOFF,
 
+  /** The pattern that binds the key of such a cutoff ran before dearer steps. */
+  SORT_KEY_FIRST,
+
   /** A store sent only the rows that a LIMIT may need, since no later step drops any. */
   CUTOFF_IN_STORE,
 

@@ -23,8 +23,12 @@ final class SideJoin implements MatchOperator.Watch {
   private final List<JoinStep> legs;
   private final long present;
 
-  /** What each leg has given, after the one row that the first is given. */
+  // The rows that have gone into each leg, and those that have come out.
+  private final long[] asked;
   private final long[] given;
+
+  /** While it is built, the rows that each leg has had. */
+  private final @Nullable TupleSet[] seen;
 
   private long mostReads;
   private boolean joinedBefore;
@@ -37,8 +41,9 @@ final class SideJoin implements MatchOperator.Watch {
     this.members = members;
     this.legs = legs;
     this.present = present;
-    given = new long[legs.size() + 1];
-    given[0] = 1;
+    asked = new long[legs.size()];
+    given = new long[legs.size()];
+    seen = new TupleSet[legs.size()];
   }
 
   /** Null unless the order begins with such a side. */
@@ -46,25 +51,33 @@ final class SideJoin implements MatchOperator.Watch {
       ShardRun run, ConjunctionMembers members, JoinStep first, Batch rows) {
     if (!(members.operators[first.member()] instanceof MatchOperator start
             && start.isApartFrom(rows))
-        || first.next() == null
-        || members.present(rows) == 0) {
+        || first.next() == null) {
       return null;
     }
     long present = members.present(rows);
+    List<JoinStep> legs = legsFrom(members, first, present);
+    return legs.isEmpty() ? null : new SideJoin(run, members, legs, present);
+  }
+
+  /** The steps of the side with which an order begins, after rows that bind some variables. */
+  static List<JoinStep> legsFrom(ConjunctionMembers members, JoinStep first, long present) {
     long side = members.mentions(first.member());
-    List<JoinStep> legs = new ArrayList<>(List.of(first));
-    for (JoinStep step = first.next(); step != null; step = step.next()) {
-      long mentions = members.mentions(step.member());
-      if (!members.extendsSide(step.member(), side)) {
-        return null;
-      }
-      legs.add(step);
-      if ((mentions & present) != 0) {
-        return new SideJoin(run, members, legs, present);
-      }
-      side |= mentions;
+    if (present == 0
+        || (side & present) != 0
+        || !(members.operators[first.member()] instanceof MatchOperator)) {
+      return List.of();
     }
-    return null;
+    List<JoinStep> legs = new ArrayList<>(List.of(first));
+    for (JoinStep step = first.next();
+        step != null && members.extendsSide(step.member(), side);
+        step = step.next()) {
+      legs.add(step);
+      side |= members.mentions(step.member());
+      if ((side & present) != 0) {
+        return legs;
+      }
+    }
+    return List.of();
   }
 
   /** The reads past which the side is no bargain: half of the cross product's rows. */
@@ -76,15 +89,45 @@ final class SideJoin implements MatchOperator.Watch {
   /** Runs the side, and says whether that took no more than so many look-ups and entries. */
   boolean build(int width, long reads) {
     mostReads = run.probes() + run.entries() + reads;
-    return follow(0, Batch.unit(width));
+    boolean isBuilt = follow(0, Batch.unit(width));
+    for (int at = 0; at < seen.length; at++) {
+      run.release(seen[at] == null ? 0 : seen[at].bytes(0));
+      seen[at] = null;
+    }
+    return isBuilt;
   }
 
-  private boolean follow(int at, Batch batch) {
-    given[at] += at == 0 ? 0 : batch.size();
-    run.passed(batch.size());
-    if (at == legs.size()) {
-      return hold(batch);
+  /** Those rows that are new at a leg, if repeats do not matter and the last leg may have left any. */
+  private Batch withoutRepeats(int at, Batch rows) {
+    if (at == 0
+        || legs.get(at - 1).dead().length == 0
+        || !members.mayDropRepeats()
+        || (seen[at] != null && !run.mayKeep(seen[at].bytes(0)))) {
+      return rows;
     }
+    int[][] columns = rows.columns(members.slotsOf(members.present(rows)));
+    TupleSet known = seen[at] == null ? TupleSet.roomy(columns.length) : seen[at];
+    seen[at] = known;
+    long held = known.bytes(0);
+    int[] fresh = new int[rows.size()];
+    int count = known.expect(fresh.length).addNew(columns, fresh);
+    run.reserve(known.bytes(0) - held);
+    return rows.keep(fresh, count);
+  }
+
+  private boolean follow(int at, Batch all) {
+    if (at > 0) {
+      given[at - 1] += all.size();
+    }
+    run.passed(all.size());
+    if (at == legs.size()) {
+      return hold(all);
+    }
+    Batch batch = withoutRepeats(at, all);
+    if (batch.size() == 0) {
+      return true;
+    }
+    asked[at] += batch.size();
     JoinStep step = legs.get(at);
     Operator operator = members.operators[step.member()];
     // The last binds what the rows would have given it, and the join needs all of that.
@@ -124,7 +167,7 @@ final class SideJoin implements MatchOperator.Watch {
       int countSlot = members.isCounted() ? members.merging().countSlot() : Plan.Group.UNCOUNTED;
       keys = keys == null ? new SideKeys(run, members.slotsOf(side & present), countSlot) : keys;
       keys.add(batch);
-      return given[legs.size()] <= mostRows(run.batchRows(), true) && run.mayKeep(keys.bytes());
+      return given[legs.size() - 1] <= mostRows(run.batchRows(), true) && run.mayKeep(keys.bytes());
     }
     if (table == null) {
       slots =
@@ -158,8 +201,8 @@ final class SideJoin implements MatchOperator.Watch {
     for (int at = 0; at < legs.size(); at++) {
       run.count(
           legs.get(at).counter(),
-          given[at] * times,
-          at + 1 < legs.size() ? given[at + 1] * times : 0);
+          asked[at] * times,
+          at + 1 < legs.size() ? given[at] * times : 0);
     }
     if (keys != null) {
       run.took(Shortcut.SIDE_KEYS);
@@ -190,6 +233,7 @@ final class SideJoin implements MatchOperator.Watch {
     table = built.table;
     keys = built.keys;
     slots = built.slots;
+    System.arraycopy(built.asked, 0, asked, 0, asked.length);
     System.arraycopy(built.given, 0, given, 0, given.length);
     return true;
   }

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class SideJoins {
   private static final int MOST_KEPT = 4;
 
+  /** A side may take so many times the reads that a sample promised. */
+  private static final int SURPRISE = 4;
+
   private final List<SideJoin> built = new ArrayList<>(0);
 
   // By the member that a side begins with: the reads that it would be worth, and those it failed
@@ -19,7 +22,24 @@ final class SideJoins {
   private long[] worth = {};
   private long[] failedWith = {};
 
+  /** By the same, the reads that a {@link Lookahead} expects of a side that it counts on. */
+  private long[] expected = {};
+
   private long dear;
+
+  /** Hears that an order was chosen for a side's sake, though its first rows may be few. */
+  void expect(int member, long reads) {
+    expected = expected.length == 0 ? new long[Plan.Conjunction.MAX_MEMBERS] : expected;
+    expected[member] = Math.max(1, reads);
+  }
+
+  private long promised(int member) {
+    return expected.length == 0 || isDear(member) ? 0 : SURPRISE * expected[member];
+  }
+
+  boolean mayPay(int member, Batch rows) {
+    return rows.size() >= SideJoin.LEAST_ROWS || promised(member) > 0;
+  }
 
   /** The members whose side has had its chance for now, and failed. */
   long dear() {
@@ -41,7 +61,7 @@ final class SideJoins {
         return side;
       }
     }
-    if (rows.size() < SideJoin.LEAST_ROWS) {
+    if (!mayPay(first.member(), rows)) {
       return null;
     }
     if (worth.length == 0) {
@@ -49,13 +69,14 @@ final class SideJoins {
       failedWith = new long[worth.length];
     }
     int member = first.member();
-    worth[member] += side.worthwhileReads(rows);
+    long promised = promised(member);
+    worth[member] = Math.max(promised, worth[member] + side.worthwhileReads(rows));
     if (isDear(member) && worth[member] < 2 * failedWith[member]) {
       return null;
     }
     dear &= ~(1L << member);
-    // The rows will cost more than that in any order.
-    long surelyWorth = Math.max(allowance, 2L * rows.size());
+    // The rows in hand cost two reads each in any order.
+    long surelyWorth = Math.max(Math.max(allowance, promised), 2L * rows.size());
     long reads = Math.min(worth[member], Math.max(surelyWorth, 2 * failedWith[member]));
     if (side.build(rows.columns().length, reads)) {
       if (built.size() == MOST_KEPT) {
@@ -65,7 +86,7 @@ final class SideJoins {
       return side;
     }
     side.release();
-    if (reads == worth[member] || first.fanOut() > 0 || failedWith[member] > 0) {
+    if (reads == worth[member] || promised > 0 || first.fanOut() > 0 || failedWith[member] > 0) {
       dear |= 1L << member;
       failedWith[member] = Math.max(1, reads);
     }

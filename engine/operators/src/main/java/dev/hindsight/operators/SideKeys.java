@@ -27,15 +27,16 @@ final class SideKeys {
     this.run = run;
     this.slots = slots;
     this.countSlot = countSlot;
-    keys = new TupleSet(slots.length);
+    keys = TupleSet.roomy(slots.length);
   }
 
   /** Takes rows of the side, whose keys are terms of the view. */
   void add(Batch rows) {
     int before = keys.size();
+    long held = bytes();
     int[] numbers = new int[rows.size()];
     keys.expect(numbers.length).addAll(rows.columns(slots), 0, numbers.length, numbers);
-    run.reserve(bytes(keys.size() - before));
+    run.reserve(bytes() - held);
     if (countSlot != Plan.Group.UNCOUNTED) {
       anyRepeats |= keys.size() - before < numbers.length;
       counts = counts.length < keys.size() ? Arrays.copyOf(counts, 2 * keys.size()) : counts;
@@ -46,11 +47,7 @@ final class SideKeys {
   }
 
   long bytes() {
-    return bytes(keys.size());
-  }
-
-  private long bytes(long count) {
-    return JoinTable.bytes(slots.length + 2, count) + IdBitmap.BYTES_PER_ID * count;
+    return keys.bytes(2) + (long) IdBitmap.BYTES_PER_ID * keys.size();
   }
 
   /** The rows whose key it has, less some slots. Every row must bind the key. */

@@ -15,6 +15,7 @@ public final class TupleSet {
   private static final int LEAST_BY_COLUMNS = 8;
 
   private final int[][] columns;
+  private final boolean isRoomy;
   private int[] buckets = new int[16];
   private int size;
 
@@ -28,7 +29,18 @@ public final class TupleSet {
   @SuppressWarnings("UnusedVariable")
   private int touched;
 
+  /** One that takes about what {@link JoinTable#bytes} says. */
   public TupleSet(int width) {
+    this(width, false);
+  }
+
+  /** One that may take up to 2 MB more, to be quicker. Its holder must book its {@link #bytes}. */
+  static TupleSet roomy(int width) {
+    return new TupleSet(width, true);
+  }
+
+  private TupleSet(int width, boolean isRoomy) {
+    this.isRoomy = isRoomy;
     columns = new int[width][];
     Arrays.setAll(columns, _ -> new int[8]);
   }
@@ -84,9 +96,10 @@ public final class TupleSet {
   /** Adds some neighbouring rows, and writes each one's number into its place among the numbers. */
   public void addAll(int[][] source, int from, int to, int[] numbers) {
     if (window.cells().length > 0) {
-      int[] values = source[0];
-      for (int row = from; row < to; row++) {
-        numbers[row] = window.has(values[row]) ? addToWindow(values[row]) : add(source, row);
+      for (int row = addWithinWindow(source[0], from, to, numbers);
+          row < to;
+          row = addWithinWindow(source[0], row + 1, to, numbers)) {
+        numbers[row] = add(source, row);
       }
       return;
     }
@@ -114,6 +127,30 @@ public final class TupleSet {
         numbers[row] = add(source, row);
       }
     }
+  }
+
+  /** Adds rows up to the first that lies outside the window or finds no room, and says which. */
+  private int addWithinWindow(int[] values, int from, int to, int[] numbers) {
+    int[] cells = window.cells();
+    int[] column = columns[0];
+    int least = window.least();
+    int count = size;
+    int row = from;
+    for (; row < to && count < column.length; row++) {
+      int cell = values[row] - least;
+      if (cell < 0 || cell >= cells.length) {
+        break;
+      }
+      // Whether a value is new is hard to predict, so it is written either way.
+      int isNew = (cells[cell] - 1) >>> 31;
+      column[count] = values[row];
+      count += isNew;
+      int number = cells[cell] | (count & -isNew);
+      cells[cell] = number;
+      numbers[row] = number - 1;
+    }
+    size = count;
+    return row;
   }
 
   /** Reads each row's bucket, and the tuples there and in the next. */
@@ -216,6 +253,11 @@ public final class TupleSet {
         : buckets[bucketOf(source, row)] - 1;
   }
 
+  /** About its memory, with so many more columns that its holder keeps for each tuple. */
+  long bytes(int moreColumns) {
+    return JoinTable.bytes(columns.length + moreColumns, size) + window.sparseBytes(size);
+  }
+
   /** How many of its tuples it finds by their hashes. */
   int hashed() {
     return hashed;
@@ -284,7 +326,7 @@ public final class TupleSet {
   /** Moves most of a set's single values into a window, and says whether there is one for them. */
   private boolean openWindow() {
     int[] ids = columns[0];
-    IdWindow wider = IdWindow.around(ids, size);
+    IdWindow wider = IdWindow.around(ids, size, isRoomy);
     int outside = 0;
     for (int tuple = 0; tuple < size; tuple++) {
       outside += wider.has(ids[tuple]) ? 0 : 1;

@@ -1,6 +1,8 @@
 package dev.hindsight.operators;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Arrays;
@@ -23,7 +25,7 @@ class TupleSetTest {
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void singleValuesAreNumberedAsTheyFirstCome(int seed) {
     Random random = new Random(seed);
-    TupleSet set = new TupleSet(1);
+    TupleSet set = seed % 5 == 0 ? new TupleSet(1) : TupleSet.roomy(1);
     Map<Integer, Integer> expected = new HashMap<>();
     int base = new int[] {0, 1_000_000, Integer.MAX_VALUE - 50_000, Integer.MIN_VALUE}[seed % 4];
     int kind = seed % 3;
@@ -71,5 +73,18 @@ class TupleSetTest {
           Arrays.copyOf(fresh, count));
     }
     assertEquals(seen.size(), set.size());
+  }
+
+  @Test
+  void onlyASetThatBooksItsWindowMayHaveASparseOne() {
+    int count = 16_000;
+    int[][] rows = {new Random(1).ints(count, 1, 200_000).toArray()};
+    TupleSet plain = new TupleSet(1);
+    TupleSet roomy = TupleSet.roomy(1);
+    plain.addAll(rows, 0, count, new int[count]);
+    roomy.addAll(rows, 0, count, new int[count]);
+    assertEquals(plain.size(), plain.hashed());
+    assertTrue(roomy.hashed() < count / 8);
+    assertTrue(roomy.bytes(0) > Integer.BYTES * 200_000);
   }
 }

@@ -49,6 +49,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       RunCommand.class,
       TimeCommand.class,
+      ConvergeCommand.class,
       DashboardsCommand.class,
       WritesCommand.class,
       GoodputCommand.class,

@@ -36,11 +36,7 @@ final class TimeCommand implements Callable<Integer> {
   @Mixin WorkloadOptions workload = new WorkloadOptions();
   @Mixin ServerOptions server = new ServerOptions();
   @Mixin CopiesOption copies = new CopiesOption();
-
-  @Parameters(
-      paramLabel = "NAME",
-      description = "Only the shapes whose names start so, such as chain. Default: all.")
-  List<String> prefixes = new ArrayList<>();
+  @Mixin HeavyShapeOptions chosen = new HeavyShapeOptions();
 
   @Option(names = "--each", description = "Different queries of each shape. Default: 3.")
   int each = 3;
@@ -50,13 +46,6 @@ final class TimeCommand implements Callable<Integer> {
 
   @Option(names = "--baseline", description = "Send queries with planner=baseline.")
   boolean baseline;
-
-  @Option(
-      names = "--timeout",
-      paramLabel = "TIME",
-      converter = Seconds.class,
-      description = "The deadline of each query, up to 60s. Default: 30s.")
-  int timeoutSeconds = 30;
 
   @Option(names = "--texts", description = "Print the queries instead of sending them.")
   boolean texts;
@@ -102,13 +91,7 @@ final class TimeCommand implements Callable<Integer> {
           "this needs --workload heavy, --each of at least 1, and --warmups of at least 0");
     }
     HeavyTraffic traffic = new HeavyTraffic(workload.create(), 0);
-    List<HeavyShape> shapes =
-        traffic.shares().keySet().stream()
-            .filter(it -> prefixes.isEmpty() || prefixes.stream().anyMatch(it.name()::startsWith))
-            .toList();
-    if (shapes.isEmpty()) {
-      throw new IllegalArgumentException("no shape's name starts with any of " + prefixes);
-    }
+    List<HeavyShape> shapes = chosen.among(traffic);
     PrintWriter out = requireNonNull(spec).commandLine().getOut();
     if (texts) {
       for (HeavyShape shape : shapes) {
@@ -153,7 +136,7 @@ final class TimeCommand implements Callable<Integer> {
 
   /** A query that fails counts with the time that it took. */
   private Cost pass(Endpoint endpoint, List<Draw> draws, double share) throws IOException {
-    String fields = Load.fields(true, copies.off, baseline) + "&timeout=" + timeoutSeconds;
+    String fields = Load.fields(true, copies.off, baseline) + "&timeout=" + chosen.timeoutSeconds;
     double weight = share / Math.max(1, draws.size());
     Cost cost = new Cost();
     cost.share = share;

@@ -50,7 +50,7 @@ final class Cutoffs {
     if (own == null
         || own.identity.isEmpty()
         || !subquery.substituted().isEmpty()
-        || !builder.mayUseThirdLevel()) {
+        || !builder.runsAtThirdLevel()) {
       return rows;
     }
     builder.noted(own.key.value());

@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import java.util.Arrays;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.operators.Plan;
@@ -53,35 +54,34 @@ final class Merges {
         : modifier;
   }
 
-  /** For a join of a block's items; null if it must list its solutions. */
-  Plan.@Nullable Merging of(Block block, RowDemand demand) {
+  /**
+   * For a join of a block's items; null if it must list its solutions.
+   *
+   * @param moves its members, if it may reorder them
+   */
+  Plan.@Nullable Merging of(Block block, List<Choices.Move> moves, RowDemand demand) {
     if (!mayMerge(block, demand)) {
       return null;
     }
-    Map<Integer, Double> domains = new TreeMap<>();
-    for (Item item : block.items()) {
+    double[] domains = new double[2 * moves.size()];
+    Arrays.fill(domains, Double.POSITIVE_INFINITY);
+    for (int at = 0; at < moves.size(); at++) {
+      Item item = block.item(moves.get(at));
       if (item.operation() instanceof Pattern pattern && pattern.fixedPredicate() != null) {
+        // A copy also gives the matches of stores that are proven to add nothing to the answer.
+        long stores = sources.isLocal(item.id()) ? -1L : sources.of(item.id());
         Counts counts =
-            CountSums.of(sources.catalog())
-                .tally(pattern.fixedPredicate(), sources.of(item.id()))
-                .counts();
-        note(domains, pattern.subject(), counts.subjects().distinct());
-        note(domains, pattern.object(), counts.objects().distinct());
+            CountSums.of(sources.catalog()).tally(pattern.fixedPredicate(), stores).counts();
+        domains[2 * at] = (double) Math.max(1, counts.subjects().distinct());
+        domains[2 * at + 1] = (double) Math.max(1, counts.objects().distinct());
       }
     }
     return new Plan.Merging(
         slot(),
         demand.counted(),
         demand.readers().stream().map(Slots::toArray).toList(),
-        domains.keySet().stream().mapToInt(Integer::intValue).toArray(),
-        domains.values().stream().mapToDouble(Double::doubleValue).toArray(),
+        domains,
         choices.blindRows());
-  }
-
-  private static void note(Map<Integer, Double> domains, Operand place, long distinct) {
-    if (place instanceof Operand.Variable(int slot)) {
-      domains.merge(slot, (double) Math.max(1, distinct), Math::min);
-    }
   }
 
   /**
@@ -171,7 +171,7 @@ final class Merges {
             demand.live().toArray(),
             demand.distinct(),
             0,
-            of(block, demand)),
+            of(block, List.of(), demand)),
         stages.stream().mapToInt(Plan.Stage::anchor).toArray(),
         pinned);
   }

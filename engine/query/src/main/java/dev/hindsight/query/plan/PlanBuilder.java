@@ -50,6 +50,7 @@ public final class PlanBuilder {
    * @param restricted whether the copy must then hide the stores that may not be read
    * @param asksStores whether it sends a fragment
    * @param shortcuts those that are built into it, so that every run takes them
+   * @param planned empty unless it was built for an analysis
    */
   public record Built(
       Plan plan,
@@ -57,7 +58,8 @@ public final class PlanBuilder {
       boolean readsCopy,
       boolean restricted,
       boolean asksStores,
-      Set<Shortcut> shortcuts) {}
+      Set<Shortcut> shortcuts,
+      PlannedShortcuts planned) {}
 
   private final Choices choices;
   private final Sources sources;
@@ -65,11 +67,11 @@ public final class PlanBuilder {
   private final Counting counting;
   private final Leaves leaves;
   private final int keySlot;
-  private final SubqueryPlans subqueries;
+  private final ItemPlans items;
   private final Cutoffs cutoffs;
   private final Merges merges;
   private final StarPlans stars;
-  private final WalkPlans walks = new WalkPlans(this);
+  private final PlannedShortcuts foreseen;
   private final Set<Shortcut> shortcuts = EnumSet.noneOf(Shortcut.class);
   private int slots;
   private boolean readsCopy;
@@ -84,9 +86,6 @@ public final class PlanBuilder {
 
   /** Whether what is being built repeats steps that are counted elsewhere. */
   private boolean repeating;
-
-  /** How many EXISTS patterns enclose what is being built. */
-  private int enclosingExists;
 
   /** The parameters of the fragment being built; null at the gateway. */
   private @Nullable BitSet shipped;
@@ -114,7 +113,9 @@ public final class PlanBuilder {
     keySlot = outline.slots();
     slots = keySlot + 1;
     cutoffs = new Cutoffs(this, choices.blindRows());
-    subqueries = new SubqueryPlans(this, sources, mode, leaves, keySlot, cutoffs);
+    foreseen = new PlannedShortcuts(counting != Counting.FOR_HISTORY);
+    items =
+        new ItemPlans(this, new SubqueryPlans(this, sources, mode, leaves, keySlot, cutoffs), leaves);
     merges = new Merges(this, sources, choices);
     stars = new StarPlans(this, sources, leaves, choices.blindRows());
   }
@@ -134,7 +135,8 @@ public final class PlanBuilder {
         builder.readsCopy,
         builder.restricted,
         builder.asksStores,
-        builder.shortcuts);
+        builder.shortcuts,
+        builder.foreseen);
   }
 
   Plan block(Block block, Bound entry, RowDemand demand) {
@@ -142,7 +144,8 @@ public final class PlanBuilder {
     if (hidden.isEmpty()) {
       return stages(block, parts(block, entry), demand);
     }
-    if (block.computesKey(entry.possible()) && mayUseThirdLevel()) {
+    if (block.computesKey(entry.possible()) && runsAtThirdLevel()) {
+      block.items().forEach(item -> foreseen.add(item, Shortcut.COMPUTED_KEY));
       return valueJoins(block).onComputedKey(entry, demand);
     }
     List<Plan.Stage> stages = new ArrayList<>();
@@ -279,7 +282,7 @@ public final class PlanBuilder {
     }
     return merging == null
         ? new Plan.Sequence(List.of(stages))
-        : merges.pipeline(block, parts, List.of(stages), demand, pinned);
+        : foreseen.ofJoin(block, parts, merges.pipeline(block, parts, List.of(stages), demand, pinned));
   }
 
   /** Whether the item's data is where the plan that is being built will run. */
@@ -293,15 +296,15 @@ public final class PlanBuilder {
     }
     Choices.Move first = part.moves().getFirst();
     return part.moves().size() == 1
-        ? item(block.items().get(first.position()), first.method(), part.before(), demand)
-        : Conjunctions.plan(
+        ? items.plan(block.items().get(first.position()), first.method(), part.before(), demand)
+        : foreseen.ofJoin(block, part, Conjunctions.plan(
             block,
             part,
             demand,
             choices.blindRows(),
-            merges.of(block, demand),
-            this::item,
-            this::memberCounter);
+            merges.of(block, part.moves(), demand),
+            items::plan,
+            this::memberCounter));
   }
 
   private int memberCounter(Item item) {
@@ -340,6 +343,7 @@ public final class PlanBuilder {
       return OverlayPlan.of(pattern, own, keySlot, sources.layout().allStores(), leaves);
     }
     if (stars.applies(block, part, site, demand, reduction)) {
+      foreseen.add(block, part, Shortcut.WHOLE_STAR);
       return stars.plan(block, part, site, demand, reduction);
     }
     asksStores = true;
@@ -418,13 +422,14 @@ public final class PlanBuilder {
     // The gateway counts a lone step's rows, unless they are reduced before they reach it.
     Plan plan =
         inner.size() == 1 && (reduction == null || counting == Counting.FOR_HISTORY)
-            ? item(item, method, inner.getFirst().before(), wanted)
+            ? items.plan(item, method, inner.getFirst().before(), wanted)
             : stages(block, valueJoins(block).gather(inner), wanted);
     if (reduction != null) {
       SubqueryModifiers.expressions(reduction.modifier()).forEach(this::noted);
     }
     if (cutoffs.isInStore(block, part)
         && !(reduction != null && reduction.modifier() instanceof Algebra.Order)) {
+      foreseen.add(block, part, Shortcut.CUTOFF_IN_STORE);
       plan = cutoffs.inStore(block, part, plan, outputs);
     }
     if (site.subjects().needFilter()) {
@@ -432,7 +437,7 @@ public final class PlanBuilder {
     }
     boolean distinct =
         demand.distinct() && (mergesKeys || !outputs.containsAll(bindable.minus(settled)));
-    if (enclosingExists > 0
+    if (items.isInExists()
         && distinct
         && outputs.isEmpty()
         && !keys.isEmpty()
@@ -450,6 +455,7 @@ public final class PlanBuilder {
       distinct = overlaps || demand.distinct();
     }
     if (pages != null) {
+      foreseen.add(block, part, Shortcut.COUNTED_PAGES);
       plan = pages.inShard(plan, outputs, slots);
       outputs = outputs.with(pages.weightSlot());
     }
@@ -486,70 +492,6 @@ public final class PlanBuilder {
     return index;
   }
 
-  private Plan item(Item item, Choices.Method method, Bound bound, RowDemand demand) {
-    Bound many = new Bound(bound.certain(), bound.possible(), false);
-    RowDemand all = demand.ofAll(demand.live());
-    return switch (item.operation()) {
-      case Pattern pattern -> {
-        pattern.places().forEach(this::noted);
-        if (shipped == null) {
-          readLocally(pattern);
-        }
-        yield pattern.match(
-            demand.distinct()
-                && !demand.live().meets(item.variables().possible().minus(bound.certain())));
-      }
-      case Operation.Walk walk -> walks.plan(walk, method, bound, demand);
-      case Operation.Test(var condition) -> new Plan.Filter(noted(condition));
-      case Operation.Assign(int slot, var value) -> {
-        noted(value);
-        Plan.Bind bind = item.assignment(bound.certain());
-        if (bind.slot() != slot) {
-          shortcuts.add(Shortcut.RENAMED_VALUE);
-        }
-        yield bind;
-      }
-      case Operation.Extension(Block right) -> new Plan.LeftJoin(block(right, many, all), slots++);
-      case Operation.Exists(Block pattern, int mark, var keep) -> {
-        enclosingExists++;
-        Plan tested = block(pattern, many, RowDemand.all(Slots.NONE, true));
-        enclosingExists--;
-        yield exists(tested, mark, keep);
-      }
-      case Operation.Minus(Block right, Slots shared) -> {
-        Plan rows =
-            new Plan.Distinct(
-                block(right, Bound.NOTHING, RowDemand.all(shared, true)), shared.toArray());
-        yield new Plan.Minus(
-            item.repeatable() ? rows : subqueries.once(rows, Slots.NONE, shared, false),
-            shared.toArray());
-      }
-      case Operation.Union(var branches) ->
-          new Plan.Union(branches.stream().map(branch -> block(branch, bound, demand)).toList());
-      case Operation.Values(Algebra.Values(var columns, var rows), _) -> {
-        rows.forEach(row -> row.forEach(this::noted));
-        yield new Plan.Values(columns.stream().mapToInt(Integer::intValue).toArray(), rows);
-      }
-      case Operation.Values(var table, _) ->
-          new Plan.External(Operators.table((Algebra.Table) table));
-      case Operation.Subquery subquery -> subqueries.joined(item, subquery, method, bound, demand);
-      case Operation.Service(var service) -> subqueries.service(item, service, bound, demand);
-      case Operation.GraphNames(int slot, Block probe, Block scan) -> {
-        Plan exists =
-            exists(block(probe, bound.after(item), RowDemand.all(Slots.NONE, true)), slots++, true);
-        RowDemand names =
-            new RowDemand(demand.live().with(slot), demand.distinct(), demand.rows(), false);
-        yield bound.certain().has(slot)
-            ? exists
-            : new Plan.External(
-                leaves.graphNames(
-                    slot, Operators.compile(exists), Operators.compile(block(scan, bound, names))));
-      }
-      case Operation.PerGraph(int slot, int parameter, Block body) ->
-          new Plan.ForEach(slot, parameter, block(body, many, all));
-    };
-  }
-
   void expect(Algebra modifier, Block body, long rows) {
     expectedBytes = Math.max(expectedBytes, ShardMemory.bytes(modifier, body, rows, sources));
   }
@@ -560,11 +502,6 @@ public final class PlanBuilder {
 
   int freshSlot() {
     return slots++;
-  }
-
-  /** Whether what is being built stays here, or every replica can run the plans of level 3. */
-  boolean mayUseThirdLevel() {
-    return shipped == null || sources.catalog().level() >= Release.THIRD_LEVEL;
   }
 
   /** Whether a fragment may have the plans of level 3, and need not show each key that it reads. */
@@ -583,16 +520,17 @@ public final class PlanBuilder {
   }
 
   Plan exists(Plan pattern, int mark, @Nullable Boolean keep) {
-    Plan exists = new Plan.Exists(pattern, slots++, mark);
-    if (keep == null) {
-      return exists;
-    }
-    Expression marked = new Operand.Variable(mark);
-    return new Plan.Sequence(
-        List.of(
-            uncounted(exists),
-            uncounted(
-                new Plan.Filter(keep ? marked : new Expression.Call("!", List.of(marked))), mark)));
+    return items.exists(pattern, mark, keep);
+  }
+
+  PlannedShortcuts planned() {
+    return foreseen;
+  }
+
+  /** Notes a shortcut that every run takes at an item. */
+  void takes(Item item, Shortcut shortcut) {
+    shortcuts.add(shortcut);
+    foreseen.add(item, shortcut);
   }
 
   void readLocally(Pattern pattern) {

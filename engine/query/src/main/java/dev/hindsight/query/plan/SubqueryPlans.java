@@ -27,11 +27,11 @@ record SubqueryPlans(
     Slots keys = seeds.plus(subquery.substituted());
     if (bound.unit() && keys.isEmpty()) {
       RowDemand own = new RowDemand(visible, demand.distinct(), demand.rows(), demand.forgets());
-      return subquery(subquery, 0, own, Long.MAX_VALUE);
+      return subquery(item, subquery, 0, own, Long.MAX_VALUE);
     }
     Plan rows =
         subquery(
-            subquery.given(keys), 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE);
+            item, subquery.given(keys), 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE);
     if (!item.repeatable()) {
       return once(rows, keys, visible, !seeds.isEmpty());
     }
@@ -66,7 +66,7 @@ record SubqueryPlans(
         new OnceOperator(body, keys.toArray(), joined.toArray(), builder.freshSlot(), together));
   }
 
-  private Plan subquery(Operation.Subquery subquery, int depth, RowDemand demand, long needed) {
+  private Plan subquery(Item item, Operation.Subquery subquery, int depth, RowDemand demand, long needed) {
     if (depth == subquery.modifiers().size()) {
       Slots given = subquery.substituted();
       if (given.isEmpty()
@@ -80,9 +80,9 @@ record SubqueryPlans(
                 service,
                 new Leaves.ServiceUse(true, needed, demand.forgets(), demand.live()::has)));
       }
-      return cutoffs.around(
+      return builder.planned().ofStep(item, cutoffs.around(
           subquery,
-          builder.block(subquery.body(), new Bound(given, given, given.isEmpty()), demand));
+          builder.block(subquery.body(), new Bound(given, given, given.isEmpty()), demand)));
     }
     Algebra modifier = subquery.modifiers().get(depth);
     RowDemand below = builder.merges().allowed(SubqueryModifiers.below(modifier, demand));
@@ -103,8 +103,9 @@ record SubqueryPlans(
           case Algebra.Project _ -> needed;
           default -> Long.MAX_VALUE;
         };
-    Plan input = subquery(subquery, depth + 1, below, neededBelow);
+    Plan input = subquery(item, subquery, depth + 1, below, neededBelow);
     Plan plan = builder.merges().counting(SubqueryModifiers.apply(modifier, input, needed), below);
+    builder.planned().ofStep(item, plan);
     if (builder.isInFragment() && subquery.substituted().isEmpty() && subquery.readsBody(depth)) {
       builder.expect(
           modifier, subquery.body(), modifier instanceof Algebra.Order ? needed : demand.rows());

@@ -134,7 +134,8 @@ record WalkParts(
         builder.stages(
             block, cut(goal, new Bound(given, given, false)), RowDemand.all(Slots.NONE, true));
     return builder.counted(
-        block.item(move), new WalkPlans(builder).toGoal(walk, move.method(), before, test));
+        block.item(move),
+        builder.planned().ofStep(block.item(move), new WalkPlans(builder).toGoal(walk, move.method(), before, test)));
   }
 
   private List<Part> cut(List<Choices.Move> moves, Bound entry) {

@@ -1,5 +1,6 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.query.plan.PlannedShortcuts;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -148,12 +149,8 @@ public final class QueryEngine {
 
   /** The same for any run of a race. */
   RunStats run(Query query, PreparedPlan plan, Budget budget, ResultSink sink, ListWatch watch) {
-    Transaction transaction = query.transaction();
-    PlanBuilder.Mode mode =
-        transaction == null
-            ? PlanBuilder.Mode.FRAGMENTS
-            : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
-    boolean mayReadCopy = transaction == null;
+    PlanBuilder.Mode mode = modeOf(query);
+    boolean mayReadCopy = query.transaction() == null;
     for (int attempt = 1; ; attempt++) {
       ServingCopy.State copy =
           mayReadCopy ? query.copy().at(query.catalog()) : ServingCopy.State.NONE;
@@ -214,6 +211,13 @@ public final class QueryEngine {
     }
   }
 
+  private static PlanBuilder.Mode modeOf(Query query) {
+    Transaction transaction = query.transaction();
+    return transaction == null
+        ? PlanBuilder.Mode.FRAGMENTS
+        : transaction.hasChanges() ? PlanBuilder.Mode.OVERLAY : PlanBuilder.Mode.PATTERNS;
+  }
+
   private boolean mayUseProofs(Query query, PlanBuilder.Mode mode) {
     return mode == PlanBuilder.Mode.FRAGMENTS
         && !query.baseline()
@@ -258,6 +262,21 @@ public final class QueryEngine {
       return ShardView.empty();
     }
     return copy.open(plan.restricted() ? query.stores() : Query.ALL_STORES);
+  }
+
+  /** The shortcuts that a plan's steps are set to take, if the query were run now. */
+  public PlannedShortcuts explainShortcuts(Query query, PreparedPlan plan) {
+    PlanBuilder.Mode mode = modeOf(query);
+    Coverage coverage =
+        query.transaction() == null ? query.copy().at(query.catalog()).coverage() : Coverage.NONE;
+    Colocations.Proofs proofs =
+        mayUseProofs(query, mode)
+            ? colocations().at(query.catalog().version())
+            : Colocations.Proofs.NONE;
+    Sources sources =
+        plan.compiled(query.catalog(), query.stores(), mode, coverage, proofs.colocation())
+            .sources();
+    return plan.compile(sources, mode, countingForAnalysis()).built().planned();
   }
 
   /** For each pattern, the stores that it goes to and the proof for each that it does not. */

@@ -180,6 +180,17 @@ class ProductsTest {
     assertWork("SELECT * { " + pattern + " }", rows, 100 * ITEMS);
   }
 
+  /** A row whose key fails joins every other, so the group must wait until its subject is bound. */
+  @Test
+  void aKeyThatOftenFailsIsNotJoinedOnAlone() {
+    String key = "IF(?n < 2000, <http://www.w3.org/2001/XMLSchema#integer>(?n), ?none)";
+    assertWork(
+        "SELECT * { :u0 :member ?d . ?d :mass ?k ; :code ?c . ?x :xref ?c"
+            + " { ?x :weight ?n BIND(%s AS ?k) } }".formatted(key),
+        ITEMS / 3,
+        100 * ITEMS);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiterString = " => ",

@@ -52,7 +52,7 @@ record AdminRoutes(
       answer = learner.shapes();
     } else if (path.equals(List.of("regret"))) {
       long millis = call.parameters().millis("seconds", USUAL_SEARCH_MILLIS);
-      answer = learner.regret((int) Math.ceilDiv(millis, 1000));
+      answer = learner.regret((int) Math.ceilDiv(millis, 1000), call.parameters().one("shape"));
     } else if (path.size() == 1) {
       answer = anywhere.run(new Order(Action.SHOW, path.getFirst()));
     } else {

@@ -24,7 +24,7 @@ enum WriteKind {
   DELETE_GRAPH("graph store default"),
   PIN("plan class"),
   UNPIN("class"),
-  SEARCH_FOR_REGRET("seconds"),
+  SEARCH_FOR_REGRET("seconds shape"),
   REVOKE("keep-made"),
   KEYS("store"),
   NAME_QUERY("owner"),

@@ -1,5 +1,6 @@
 package dev.hindsight.bench.scenario;
 
+import java.util.List;
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Endpoint;
 import java.io.IOException;
@@ -9,8 +10,12 @@ import java.util.Map;
 /** The counters of {@code /metrics} that have no labels, summed over the gateways. */
 record Counters(Map<String, Double> byName) {
   static Counters read(Driver driver) throws IOException {
+    return read(driver.endpoints());
+  }
+
+  static Counters read(List<Endpoint> gateways) throws IOException {
     Map<String, Double> sums = new HashMap<>();
-    for (Endpoint gateway : driver.endpoints()) {
+    for (Endpoint gateway : gateways) {
       gateway
           .get("metrics")
           .lines()

@@ -137,7 +137,9 @@ enum RewriteForm {
       "SELECT (SUM(?v) AS ?n) (COUNT(?a) AS ?m) %from { ?a :p2 ?v FILTER(?v > 0) }"),
 
   FIRST_PAGES(
-      Set.of(Shortcut.CUTOFF),
+      Set.of(Shortcut.CUTOFF, Shortcut.SORT_KEY_FIRST),
+      "SELECT ?a ?b ?k %from { ?a %edge ?b FILTER %exists { ?b %edge ?c . ?c %edge ?a } ?b :p2 ?k } ORDER BY %key %spelling ?a ?b LIMIT 1",
+      "SELECT DISTINCT ?k ?c %from { ?a %edge ?b OPTIONAL { ?b %edge ?c } ?a :p2 ?k } ORDER BY %key %spelling ?c LIMIT 2",
       "SELECT ?a ?k ?d %from { %sorted %where } ORDER BY %key %spelling ?a ?d %page",
       "SELECT DISTINCT ?a ?k %from { %sorted %where } ORDER BY %key %spelling ?a %page",
       "SELECT DISTINCT ?d %from { %where %sorted } ORDER BY %key ?d %page",

@@ -1,0 +1,109 @@
+package dev.hindsight.query.plan;
+
+import static dev.hindsight.operators.Plan.Stage.uncounted;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.operators.Operators;
+import dev.hindsight.operators.Plan;
+import dev.hindsight.operators.Shortcut;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one item of a block, for the place where the builder is: the gateway, or a store. */
+final class ItemPlans {
+  private final PlanBuilder builder;
+  private final SubqueryPlans subqueries;
+  private final Leaves leaves;
+
+  /** How many EXISTS patterns enclose what is being built. */
+  private int enclosingExists;
+
+  ItemPlans(PlanBuilder builder, SubqueryPlans subqueries, Leaves leaves) {
+    this.builder = builder;
+    this.subqueries = subqueries;
+    this.leaves = leaves;
+  }
+
+  boolean isInExists() {
+    return enclosingExists > 0;
+  }
+
+  Plan plan(Item item, Choices.Method method, Bound bound, RowDemand demand) {
+    Bound many = new Bound(bound.certain(), bound.possible(), false);
+    RowDemand all = demand.ofAll(demand.live());
+    return switch (item.operation()) {
+      case Pattern pattern -> {
+        pattern.places().forEach(builder::noted);
+        if (!builder.isInFragment()) {
+          builder.readLocally(pattern);
+        }
+        yield pattern.match(
+            demand.distinct()
+                && !demand.live().meets(item.variables().possible().minus(bound.certain())));
+      }
+      case Operation.Walk walk -> builder.planned().ofStep(item, new WalkPlans(builder).plan(walk, method, bound, demand));
+      case Operation.Test(var condition) -> new Plan.Filter(builder.noted(condition));
+      case Operation.Assign(int slot, var value) -> {
+        builder.noted(value);
+        Plan.Bind bind = item.assignment(bound.certain());
+        if (bind.slot() != slot) {
+          builder.takes(item, Shortcut.RENAMED_VALUE);
+        }
+        yield bind;
+      }
+      case Operation.Extension(Block right) -> new Plan.LeftJoin(builder.block(right, many, all), builder.freshSlot());
+      case Operation.Exists(Block pattern, int mark, var keep) -> {
+        enclosingExists++;
+        Plan tested = builder.block(pattern, many, RowDemand.all(Slots.NONE, true));
+        enclosingExists--;
+        yield exists(tested, mark, keep);
+      }
+      case Operation.Minus(Block right, Slots shared) -> {
+        Plan rows =
+            new Plan.Distinct(
+                builder.block(right, Bound.NOTHING, RowDemand.all(shared, true)), shared.toArray());
+        yield new Plan.Minus(
+            item.repeatable() ? rows : subqueries.once(rows, Slots.NONE, shared, false),
+            shared.toArray());
+      }
+      case Operation.Union(var branches) ->
+          new Plan.Union(branches.stream().map(branch -> builder.block(branch, bound, demand)).toList());
+      case Operation.Values(Algebra.Values(var columns, var rows), _) -> {
+        rows.forEach(row -> row.forEach(builder::noted));
+        yield new Plan.Values(columns.stream().mapToInt(Integer::intValue).toArray(), rows);
+      }
+      case Operation.Values(var table, _) ->
+          new Plan.External(Operators.table((Algebra.Table) table));
+      case Operation.Subquery subquery -> subqueries.joined(item, subquery, method, bound, demand);
+      case Operation.Service(var service) -> subqueries.service(item, service, bound, demand);
+      case Operation.GraphNames(int slot, Block probe, Block scan) -> {
+        Plan exists =
+            exists(builder.block(probe, bound.after(item), RowDemand.all(Slots.NONE, true)), builder.freshSlot(), true);
+        RowDemand names =
+            new RowDemand(demand.live().with(slot), demand.distinct(), demand.rows(), false);
+        yield bound.certain().has(slot)
+            ? exists
+            : new Plan.External(
+                leaves.graphNames(
+                    slot, Operators.compile(exists), Operators.compile(builder.block(scan, bound, names))));
+      }
+      case Operation.PerGraph(int slot, int parameter, Block body) ->
+          new Plan.ForEach(slot, parameter, builder.block(body, many, all));
+    };
+  }
+
+  Plan exists(Plan pattern, int mark, @Nullable Boolean keep) {
+    Plan exists = new Plan.Exists(pattern, builder.freshSlot(), mark);
+    if (keep == null) {
+      return exists;
+    }
+    Expression marked = new Operand.Variable(mark);
+    return new Plan.Sequence(
+        List.of(
+            uncounted(exists),
+            uncounted(
+                new Plan.Filter(keep ? marked : new Expression.Call("!", List.of(marked))), mark)));
+  }
+}
