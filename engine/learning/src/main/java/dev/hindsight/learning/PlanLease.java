@@ -7,7 +7,7 @@ import dev.hindsight.learning.history.Moments;
  *
  * <p>Invariant: under traffic, a plan runs for at most {@link #TERM_NANOS} after its last renewal.
  * A class with no traffic costs nothing: its trial falls due with its next query, and it has {@link
- * #GRACE_NANOS} from then.
+ * #GRACE_NANOS} from then. A plan whose trials take many seconds falls due as much earlier.
  */
 final class PlanLease {
   static final long TERM_NANOS = 38_000_000_000L;
@@ -32,6 +32,7 @@ final class PlanLease {
   private boolean doubted;
   private long dueNanos;
   private long nextTrialNanos;
+  private long lastTrialNanos;
 
   /** The logarithm of the work of each run since the last renewal. */
   private Moments work = Moments.NONE;
@@ -97,14 +98,22 @@ final class PlanLease {
    * @param turn from 0 to 1: where in the window this gateway's turn comes
    */
   boolean onTraffic(long nowNanos, double turn) {
-    if (!due
-        && (!granted
-            || nowNanos - grantedNanos >= EARLIEST_RENEWAL_NANOS + turn * RENEWAL_WINDOW_NANOS)) {
+    // Such a plan's next query may take as long to end as the trial that it then calls for.
+    double dueAfter =
+        Math.min(
+            EARLIEST_RENEWAL_NANOS + turn * RENEWAL_WINDOW_NANOS,
+            (double) (TERM_NANOS - 2 * lastTrialNanos));
+    if (!due && (!granted || nowNanos - grantedNanos >= dueAfter)) {
       due = true;
       dueNanos = nowNanos;
       nextTrialNanos = nowNanos;
     }
     return due && !isPostponed(nowNanos);
+  }
+
+  /** Hears how long a trial of heavy queries has taken. */
+  void trialTook(long nanos) {
+    lastTrialNanos = nanos;
   }
 
   boolean isPostponed(long nowNanos) {

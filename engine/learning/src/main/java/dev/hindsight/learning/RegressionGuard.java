@@ -322,6 +322,7 @@ final class RegressionGuard {
     running++;
     runningHeavy += heavy;
     knownClass.classState.onTrial = true;
+    long begunNanos = nanoTime.getAsLong();
     laboratory
         .duel(knownClass, duel, bouts)
         .thenAccept(
@@ -329,6 +330,9 @@ final class RegressionGuard {
               running--;
               runningHeavy -= heavy;
               knownClass.classState.onTrial = false;
+              if (heavy > 0 && outcome.result() != null) {
+                classState.lease.trialTook(nanoTime.getAsLong() - begunNanos);
+              }
               tried.forEach(
                   (member, its) -> {
                     if (guarded(member.selected()) == its) {

@@ -35,6 +35,9 @@ final class Trial {
 
   private static final double MOST_BUDGET_MICROS = 60_000_000;
 
+  /** However heavy they are, there must be room for the one run that renews a lease. */
+  private static final double LEAST_BUDGET_RUNS = 1.5;
+
   /**
    * A heavy plan is adopted only if it saves more than this, so its baseline seldom gets as far.
    */
@@ -103,7 +106,8 @@ final class Trial {
   /** The work that a trial on some queries may take. */
   static double budgetFor(List<QuerySample.Recent> queries) {
     double heaviest = queries.stream().mapToDouble(QuerySample.Recent::micros).max().orElse(0);
-    return Math.clamp(BUDGET_RUNS * heaviest, BUDGET_MICROS, MOST_BUDGET_MICROS);
+    double most = Math.max(MOST_BUDGET_MICROS, LEAST_BUDGET_RUNS * heaviest);
+    return Math.clamp(BUDGET_RUNS * heaviest, BUDGET_MICROS, most);
   }
 
   /** Trials yield to users, so their work may take several times as long. */

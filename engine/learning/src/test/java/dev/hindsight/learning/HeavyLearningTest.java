@@ -38,30 +38,14 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A shape whose baseline scans a large store, where another plan looks up one member. The test is
- * the learning thread.
+ * A shape whose baseline scans a large store, where another plan looks up one member.
  */
 @Timeout(120)
-class HeavyLearningTest {
+class HeavyLearningTest extends LearningParts {
   private static final int MEMBERS = 120_000;
 
   private static TestFederation stores;
 
-  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-  private final Decisions decisions = new Decisions();
-  private final Selector selector =
-      new Selector(decisions, () -> SharedFanOuts.NONE, Runnable::run);
-  private final SampleBuffer recorder = new SampleBuffer();
-  private final QueryEngine engine = new QueryEngine(stores, Endpoints.NONE);
-  private final LogClient log = new LogClient(List.of("p0"), stores, tasks::add, _ -> {});
-  private final TrialRunner laboratory =
-      new TrialRunner(
-          engine,
-          selector,
-          stores.loops(),
-          () -> CompletableFuture.completedFuture(stores.catalog()),
-          tasks::add,
-          log);
   private final KnownShape shape = new KnownShape(query(0).shape(), KnownShape.Arrival.NEW);
   private final KnownClass knownClass = shape.knownClassOf(query(0));
   private final PeerBroadcast peers = new PeerBroadcast(stores, List.of());
@@ -73,6 +57,10 @@ class HeavyLearningTest {
       new SampleIntake(log, decisions, explorer, guard, new RestartGuard(laboratory));
   private PreparedPlan lookUp;
   private PreparedPlan scan;
+
+  HeavyLearningTest() {
+    super(stores);
+  }
 
   @BeforeAll
   static void load(@TempDir Path folder) {
@@ -133,6 +121,12 @@ class HeavyLearningTest {
   }
 
   @Test
+  void aTrialHasRoomToChaseAnyRun() {
+    var endless = new QuerySample.Recent(query(0), "", 500 * Trial.BUDGET_MICROS);
+    assertTrue(Trial.budgetFor(List.of(endless)) > 1.25 * endless.micros());
+  }
+
+  @Test
   void aPlanThatNeedsSecondsKeepsItsLeaseForOneRunOfTheBaseline() throws InterruptedException {
     Query product = onCopy("* { ?a :a ?b . ?c :a ?d }");
     KnownClass endless =
@@ -183,7 +177,7 @@ class HeavyLearningTest {
         new Execution(engine, selector, recorder, knownClass, knownClass.selected(), query);
     assertThrows(
         HindsightException.class,
-        () -> Fiber.await(Fiber.start(stores.loops().next(), () -> execution.run(sink))));
+        () -> inFiber(() -> execution.run(sink)));
   }
 
   private void learn() throws InterruptedException {

@@ -1,5 +1,7 @@
 package dev.hindsight.learning;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,6 +22,24 @@ class PlanLeaseTest {
       lease.onTraffic(now, 1);
     }
     assertEquals(PlanLease.TERM_NANOS, now);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 11, 16, 19})
+  void aPlanWhoseRunsAndTrialsTakeManySecondsNeverLapses(int seconds) {
+    PlanLease lease = new PlanLease();
+    lease.renew(0);
+    lease.trialTook(seconds * SECOND);
+    long trialEnds = -1;
+    for (long now = 1; now < 600; now++) {
+      if (now == trialEnds) {
+        lease.renew(now * SECOND);
+      }
+      if (now % seconds == 0 && lease.onTraffic(now * SECOND, 1) && trialEnds <= now) {
+        trialEnds = now + seconds;
+      }
+      assertFalse(lease.hasLapsed(now * SECOND), "at " + now);
+    }
   }
 
   @Test

@@ -40,33 +40,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Runs that are planned again. The group "big" has many members, and the catalog cannot tell. The
- * test is the learning thread.
+ * Runs that are planned again. The group "big" has many members, and the catalog cannot tell.
  */
 @Timeout(120)
-class ReplanningTest {
+class ReplanningTest extends LearningParts {
   private static final int MEMBERS = 6_000;
   private static final String MEMBERS_OF = ":%s :has ?m . ?m :a ?x";
 
   private static TestFederation stores;
 
-  private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
-  private final Selector selector =
-      new Selector(new Decisions(), () -> SharedFanOuts.NONE, Runnable::run);
-  private final SampleBuffer recorder = new SampleBuffer();
-  private final QueryEngine engine = new QueryEngine(stores, Endpoints.NONE);
-  private final TrialRunner laboratory =
-      new TrialRunner(
-          engine,
-          selector,
-          stores.loops(),
-          () -> CompletableFuture.completedFuture(stores.catalog()),
-          tasks::add,
-          new LogClient(List.of("p0"), stores, tasks::add, _ -> {}));
   private Query query;
   private KnownClass knownClass;
   private PreparedPlan lookUp;
   private PreparedPlan scan;
+
+  ReplanningTest() {
+    super(stores);
+  }
 
   @BeforeAll
   static void load(@TempDir Path folder) {
@@ -199,9 +189,5 @@ class ReplanningTest {
     Execution execution = new Execution(engine, selector, recorder, knownClass, selection, query);
     inFiber(() -> execution.run(ResultSink.DISCARD));
     return execution.source();
-  }
-
-  private static <T> T inFiber(Supplier<T> body) {
-    return Fiber.await(Fiber.start(stores.loops().next(), body));
   }
 }
