@@ -54,6 +54,7 @@ class SidesTest {
     for (int i = 0; i < PAPERS; i++) {
       quads.add(quad(0, "p" + i, "cites", "p" + (i + 2) % PAPERS));
       quads.add(quad(0, "p" + i, "cites", "p" + (7919 * i + 4) % PAPERS));
+      quads.add(quad(0, "p" + i, "rank", "k" + 7919 * i % PAPERS));
       quads.add(quad(0, "p" + i, "on", i % 101 == 0 ? "drug" : "other"));
     }
     stores = new TestFederation(folder, 1);
@@ -86,6 +87,14 @@ class SidesTest {
   void rowsThatShareAnEndAreDecidedByOneWalk() {
     Work work = work("(COUNT(*) AS ?n) { ?p :on :drug . ?p :cites+ :p0 }", 149);
     assertTrue(work.rows() < 3 * PAPERS, work::toString);
+  }
+
+  @Test
+  void aFirstPageFetchesItsSortKeyBeforeDearSteps() {
+    String page =
+        "?p { ?p :on :other OPTIONAL { ?p :cites ?q . ?q :cites ?s } ?p :rank ?k } ORDER BY ?k LIMIT 5";
+    Work work = work("(COUNT(*) AS ?n) { SELECT " + page + " }", 5);
+    assertTrue(work.probes() < 1.5 * PAPERS, work::toString);
   }
 
   /**
@@ -126,6 +135,9 @@ class SidesTest {
 
   private static int placeIn(String text, QueryBlocks blocks, Choices.Move move) {
     Pattern pattern = blocks.pattern(move.step().item());
+    if (blocks.describe(move.step().item()).equals("OPTIONAL")) {
+      return text.indexOf("OPTIONAL");
+    }
     return pattern == null
         ? text.length() + move.position()
         : text.indexOf(pattern.fixedPredicate().text().substring("urn:x".length()) + " ");
