@@ -137,9 +137,7 @@ enum RewriteForm {
       "SELECT (SUM(?v) AS ?n) (COUNT(?a) AS ?m) %from { ?a :p2 ?v FILTER(?v > 0) }"),
 
   FIRST_PAGES(
-      Set.of(Shortcut.CUTOFF, Shortcut.SORT_KEY_FIRST),
-      "SELECT ?a ?b ?k %from { ?a %edge ?b FILTER %exists { ?b %edge ?c . ?c %edge ?a } ?b :p2 ?k } ORDER BY %key %spelling ?a ?b LIMIT 1",
-      "SELECT DISTINCT ?k ?c %from { ?a %edge ?b OPTIONAL { ?b %edge ?c } ?a :p2 ?k } ORDER BY %key %spelling ?c LIMIT 2",
+      Set.of(Shortcut.CUTOFF),
       "SELECT ?a ?k ?d %from { %sorted %where } ORDER BY %key %spelling ?a ?d %page",
       "SELECT DISTINCT ?a ?k %from { %sorted %where } ORDER BY %key %spelling ?a %page",
       "SELECT DISTINCT ?d %from { %where %sorted } ORDER BY %key ?d %page",
@@ -150,6 +148,12 @@ enum RewriteForm {
       "SELECT ?d (MIN(?k) AS ?n) %from { %sorted %where } GROUP BY ?d ORDER BY ?n ?d %page",
       "SELECT ?k ?d %from { { SELECT DISTINCT ?k ?d { %sorted %where } } } ORDER BY %key %spelling ?d %page"),
 
+  EARLY_KEYS(
+      Set.of(Shortcut.SORT_KEY_FIRST),
+      "SELECT ?a ?b ?k %from { ?a ?p ?b FILTER %exists { ?b %edge ?c . ?c %edge ?a } ?b :p2 ?k } ORDER BY %key %spelling ?a ?b LIMIT 1",
+      "SELECT ?k ?c %from { ?a %link ?b OPTIONAL { ?b %edge ?c } ?a :p2 ?k } ORDER BY %key %spelling ?c LIMIT 1",
+      "SELECT ?k ?c %from { ?a %link ?b { ?b :p0 ?c } UNION { ?c :p1 ?b } ?a :p2 ?k } ORDER BY %key %spelling ?c LIMIT 1",
+      "SELECT DISTINCT ?k ?d %from { ?a %link ?b . ?b %link ?c . ?c %link ?d . ?a :p2 ?k } ORDER BY %key %spelling ?d LIMIT 1"),
   FIRST_FRAGMENT(
       Set.of(Shortcut.CUTOFF_IN_STORE),
       "SELECT ?a ?k ?b %from { ?a :p0 ?k OPTIONAL { ?k %edge ?b } } ORDER BY %key ?k ?a ?b LIMIT 1",
