@@ -1,9 +1,7 @@
 package dev.hindsight.learning;
 
-import java.util.stream.Stream;
-import java.util.Collections;
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -18,7 +16,9 @@ import dev.hindsight.wire.Fiber;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,13 +31,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * An offline search for the best plans, to judge the ones in use. It changes no plan.
  *
  * <p>Classes are searched in order of the work that they take, until time is up. Each plan runs the
- * class's recent queries, and is cut off once it has done more work than the best so far. Work says only
- * roughly how long a plan takes, so the best, the one in use and the baseline are then timed.
+ * class's recent queries, and is cut off once it has done more work than the best so far. Work says
+ * only roughly how long a plan takes, so the best, the one in use and the baseline are then timed.
  */
 final class BestPlanSearch {
   private static final int MAX_SECONDS = 600;

@@ -1,6 +1,5 @@
 package dev.hindsight.learning;
 
-import java.util.Collection;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
@@ -28,6 +27,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.hindsight.learning;
 
-import dev.hindsight.query.plan.PlannedShortcuts;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -13,6 +12,7 @@ import dev.hindsight.operators.StepClock;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.PlannedShortcuts;
 import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.query.run.PreparedPlan;

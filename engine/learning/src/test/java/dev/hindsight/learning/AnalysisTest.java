@@ -1,13 +1,13 @@
 package dev.hindsight.learning;
 
-import dev.hindsight.catalog.Degrees;
-import dev.hindsight.catalog.Counts;
-import dev.hindsight.core.Term;
 import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Degrees;
+import dev.hindsight.core.Term;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.RunStats;

@@ -8,10 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Terms;
 import dev.hindsight.core.Time;
-import dev.hindsight.learning.history.SharedFanOuts;
-import dev.hindsight.learning.log.LogClient;
 import dev.hindsight.operators.Deadline;
-import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.TestFederation;
@@ -20,14 +17,9 @@ import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.run.PreparedPlan;
-import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.Queries;
-import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -37,9 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * A shape whose baseline scans a large store, where another plan looks up one member.
- */
+/** A shape whose baseline scans a large store, where another plan looks up one member. */
 @Timeout(120)
 class HeavyLearningTest extends LearningParts {
   private static final int MEMBERS = 120_000;
@@ -175,9 +165,7 @@ class HeavyLearningTest extends LearningParts {
         };
     Execution execution =
         new Execution(engine, selector, recorder, knownClass, knownClass.selected(), query);
-    assertThrows(
-        HindsightException.class,
-        () -> inFiber(() -> execution.run(sink)));
+    assertThrows(HindsightException.class, () -> inFiber(() -> execution.run(sink)));
   }
 
   private void learn() throws InterruptedException {

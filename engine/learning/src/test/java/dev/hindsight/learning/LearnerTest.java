@@ -440,7 +440,8 @@ class LearnerTest {
   void reportsShowNoConstants() {
     learn(learner);
 
-    String reports = "" + learner.shapes() + learner.shape(shapeId()) + learner.regret(1, shapeId());
+    String reports =
+        "" + learner.shapes() + learner.shape(shapeId()) + learner.regret(1, shapeId());
 
     assertTrue(reports.contains("urn:x:has"));
     assertFalse(reports.contains(misjudged));

@@ -12,7 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Supplier;
 
-/** The parts of a {@link Learner} that run queries and trials. The test is their learning thread. */
+/**
+ * The parts of a {@link Learner} that run queries and trials. The test is their learning thread.
+ */
 abstract class LearningParts {
   final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
   final Decisions decisions = new Decisions();

@@ -7,9 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.learning.history.FanOut;
 import dev.hindsight.learning.history.Runs;
-import dev.hindsight.learning.history.SharedFanOuts;
-import dev.hindsight.learning.log.LogClient;
-import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.PlanSource;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
@@ -19,17 +16,11 @@ import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.PlanComparison;
 import dev.hindsight.query.run.PreparedPlan;
-import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.Queries;
-import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,9 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Runs that are planned again. The group "big" has many members, and the catalog cannot tell.
- */
+/** Runs that are planned again. The group "big" has many members, and the catalog cannot tell. */
 @Timeout(120)
 class ReplanningTest extends LearningParts {
   private static final int MEMBERS = 6_000;

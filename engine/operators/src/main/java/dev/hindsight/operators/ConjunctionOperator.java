@@ -85,7 +85,8 @@ final class ConjunctionOperator implements Operator {
 
     private JoinStep adviceAt(Lookahead.Halt halt) {
       boolean isFirst = lookahead == null;
-      lookahead = lookahead == null ? new Lookahead(members, run, input, sides, readsBefore) : lookahead;
+      lookahead =
+          lookahead == null ? new Lookahead(members, run, input, sides, readsBefore) : lookahead;
       JoinStep known = isFirst ? recent.take(halt) : null;
       if (known != null) {
         lookahead.met(halt);
@@ -279,9 +280,7 @@ final class ConjunctionOperator implements Operator {
           return Long.MAX_VALUE;
         }
         JoinStep best =
-            adviceAt(
-                new Lookahead.Halt(
-                    step, rows, row, ofRow, inAll, firstMember, mayRestart));
+            adviceAt(new Lookahead.Halt(step, rows, row, ofRow, inAll, firstMember, mayRestart));
         if (best.placed() != step.placed()) {
           restart = best;
           restartsLeft--;

@@ -112,7 +112,8 @@ final class Cutoff {
    */
   int keyAwaited(Run run, List<?> steps, Batch rows) {
     return keySlots.length == 1
-            && rows.size() > Math.max(ROWS_PER_NEEDED * plan.needed(), run.batchRows() / LEAST_PART_OF_BATCH)
+            && rows.size()
+                > Math.max(ROWS_PER_NEEDED * plan.needed(), run.batchRows() / LEAST_PART_OF_BATCH)
             && !hasKey(rows)
             && outerSteps.contains(steps)
         ? keySlots[0]

@@ -58,7 +58,10 @@ public final class Foresight {
   }
 
   private static void note(
-      ConjunctionMembers members, @Nullable JoinStep before, JoinStep step, List<Set<Shortcut>> all) {
+      ConjunctionMembers members,
+      @Nullable JoinStep before,
+      JoinStep step,
+      List<Set<Shortcut>> all) {
     Factoring factoring = requireNonNull(step.factoring());
     if (factoring.merges() && before != null) {
       all.get(before.member()).add(Shortcut.MERGED_ROWS);

@@ -95,8 +95,7 @@ final class Intersection {
   }
 
   static boolean pays(ConjunctionMembers members, JoinStep step) {
-    return step.expectedFanOut(members)
-        >= LEAST_FAN_OUT;
+    return step.expectedFanOut(members) >= LEAST_FAN_OUT;
   }
 
   private static boolean needsOneMatch(JoinStep closing, int slot) {

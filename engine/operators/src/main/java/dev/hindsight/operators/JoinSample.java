@@ -102,7 +102,10 @@ final class JoinSample {
     long keys = members.mentions(member) & members.bound(placed);
     return keys == 0 || members.fresh(member, placed) == 0
         ? 1
-        : Math.max(1, ((MatchOperator) members.operators[member]).estimate(run) / members.domain(keys, 1L << member));
+        : Math.max(
+            1,
+            ((MatchOperator) members.operators[member]).estimate(run)
+                / members.domain(keys, 1L << member));
   }
 
   /** Where one of a join's walks leads the scouts. It is taken once for the same starts. */

@@ -86,7 +86,8 @@ final class Lookahead {
 
   private final PriorityQueue<Way> open = new PriorityQueue<>();
 
-  Lookahead(ConjunctionMembers members, ShardRun run, Batch input, SideJoins sides, long readsBefore) {
+  Lookahead(
+      ConjunctionMembers members, ShardRun run, Batch input, SideJoins sides, long readsBefore) {
     this.sides = sides;
     this.readsBefore = readsBefore;
     this.members = members;

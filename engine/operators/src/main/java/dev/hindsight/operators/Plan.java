@@ -261,11 +261,7 @@ public sealed interface Plan {
    * @param leastRows fewer rows than this at a time are joined plainly
    */
   record Merging(
-      int countSlot,
-      boolean counted,
-      List<int[]> readers,
-      double[] domains,
-      int leastRows) {
+      int countSlot, boolean counted, List<int[]> readers, double[] domains, int leastRows) {
     public static final int SLOTS = 3;
 
     /** Where a branch numbers its rows. */

@@ -30,7 +30,8 @@ public final class RemoteOrderSearch {
   public RemoteOrderSearch(
       Plan.Conjunction plan, ShardRun run, PatternLocations patternLocations, long entries) {
     members = new ConjunctionMembers(plan);
-    lookahead = new Lookahead(members, run, Batch.unit(patternLocations.slots()), new SideJoins(), 0);
+    lookahead =
+        new Lookahead(members, run, Batch.unit(patternLocations.slots()), new SideJoins(), 0);
     this.run = run;
     this.patternLocations = patternLocations;
     scouts = scoutsFor((double) entries);

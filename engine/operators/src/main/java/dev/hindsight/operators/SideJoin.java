@@ -97,7 +97,9 @@ final class SideJoin implements MatchOperator.Watch {
     return isBuilt;
   }
 
-  /** Those rows that are new at a leg, if repeats do not matter and the last leg may have left any. */
+  /**
+   * Those rows that are new at a leg, if repeats do not matter and the last leg may have left any.
+   */
   private Batch withoutRepeats(int at, Batch rows) {
     if (at == 0
         || legs.get(at - 1).dead().length == 0
@@ -200,9 +202,7 @@ final class SideJoin implements MatchOperator.Watch {
     joinedBefore = true;
     for (int at = 0; at < legs.size(); at++) {
       run.count(
-          legs.get(at).counter(),
-          asked[at] * times,
-          at + 1 < legs.size() ? given[at] * times : 0);
+          legs.get(at).counter(), asked[at] * times, at + 1 < legs.size() ? given[at] * times : 0);
     }
     if (keys != null) {
       run.took(Shortcut.SIDE_KEYS);

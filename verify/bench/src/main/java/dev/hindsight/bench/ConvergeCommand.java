@@ -53,7 +53,8 @@ final class ConvergeCommand implements Callable<Integer> {
     new Convergence(
             server.endpoints().getFirst(),
             traffic,
-            new Convergence.Settings(runs, learnSeconds, timedOut, chosen.timeoutSeconds, copies.off))
+            new Convergence.Settings(
+                runs, learnSeconds, timedOut, chosen.timeoutSeconds, copies.off))
         .run(chosen.among(traffic), targets);
     targets.conclude();
     return 0;

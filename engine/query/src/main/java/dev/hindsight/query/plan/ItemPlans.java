@@ -43,7 +43,8 @@ final class ItemPlans {
             demand.distinct()
                 && !demand.live().meets(item.variables().possible().minus(bound.certain())));
       }
-      case Operation.Walk walk -> builder.planned().ofStep(item, new WalkPlans(builder).plan(walk, method, bound, demand));
+      case Operation.Walk walk ->
+          builder.planned().ofStep(item, new WalkPlans(builder).plan(walk, method, bound, demand));
       case Operation.Test(var condition) -> new Plan.Filter(builder.noted(condition));
       case Operation.Assign(int slot, var value) -> {
         builder.noted(value);
@@ -53,7 +54,8 @@ final class ItemPlans {
         }
         yield bind;
       }
-      case Operation.Extension(Block right) -> new Plan.LeftJoin(builder.block(right, many, all), builder.freshSlot());
+      case Operation.Extension(Block right) ->
+          new Plan.LeftJoin(builder.block(right, many, all), builder.freshSlot());
       case Operation.Exists(Block pattern, int mark, var keep) -> {
         enclosingExists++;
         Plan tested = builder.block(pattern, many, RowDemand.all(Slots.NONE, true));
@@ -69,7 +71,8 @@ final class ItemPlans {
             shared.toArray());
       }
       case Operation.Union(var branches) ->
-          new Plan.Union(branches.stream().map(branch -> builder.block(branch, bound, demand)).toList());
+          new Plan.Union(
+              branches.stream().map(branch -> builder.block(branch, bound, demand)).toList());
       case Operation.Values(Algebra.Values(var columns, var rows), _) -> {
         rows.forEach(row -> row.forEach(builder::noted));
         yield new Plan.Values(columns.stream().mapToInt(Integer::intValue).toArray(), rows);
@@ -80,14 +83,19 @@ final class ItemPlans {
       case Operation.Service(var service) -> subqueries.service(item, service, bound, demand);
       case Operation.GraphNames(int slot, Block probe, Block scan) -> {
         Plan exists =
-            exists(builder.block(probe, bound.after(item), RowDemand.all(Slots.NONE, true)), builder.freshSlot(), true);
+            exists(
+                builder.block(probe, bound.after(item), RowDemand.all(Slots.NONE, true)),
+                builder.freshSlot(),
+                true);
         RowDemand names =
             new RowDemand(demand.live().with(slot), demand.distinct(), demand.rows(), false);
         yield bound.certain().has(slot)
             ? exists
             : new Plan.External(
                 leaves.graphNames(
-                    slot, Operators.compile(exists), Operators.compile(builder.block(scan, bound, names))));
+                    slot,
+                    Operators.compile(exists),
+                    Operators.compile(builder.block(scan, bound, names))));
       }
       case Operation.PerGraph(int slot, int parameter, Block body) ->
           new Plan.ForEach(slot, parameter, builder.block(body, many, all));

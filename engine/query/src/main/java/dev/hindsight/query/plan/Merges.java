@@ -1,13 +1,10 @@
 package dev.hindsight.query.plan;
 
-import java.util.Arrays;
-import dev.hindsight.algebra.Operand;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.operators.Plan;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -115,7 +115,8 @@ public final class PlanBuilder {
     cutoffs = new Cutoffs(this, choices.blindRows());
     foreseen = new PlannedShortcuts(counting != Counting.FOR_HISTORY);
     items =
-        new ItemPlans(this, new SubqueryPlans(this, sources, mode, leaves, keySlot, cutoffs), leaves);
+        new ItemPlans(
+            this, new SubqueryPlans(this, sources, mode, leaves, keySlot, cutoffs), leaves);
     merges = new Merges(this, sources, choices);
     stars = new StarPlans(this, sources, leaves, choices.blindRows());
   }
@@ -282,7 +283,8 @@ public final class PlanBuilder {
     }
     return merging == null
         ? new Plan.Sequence(List.of(stages))
-        : foreseen.ofJoin(block, parts, merges.pipeline(block, parts, List.of(stages), demand, pinned));
+        : foreseen.ofJoin(
+            block, parts, merges.pipeline(block, parts, List.of(stages), demand, pinned));
   }
 
   /** Whether the item's data is where the plan that is being built will run. */
@@ -297,14 +299,17 @@ public final class PlanBuilder {
     Choices.Move first = part.moves().getFirst();
     return part.moves().size() == 1
         ? items.plan(block.items().get(first.position()), first.method(), part.before(), demand)
-        : foreseen.ofJoin(block, part, Conjunctions.plan(
+        : foreseen.ofJoin(
             block,
             part,
-            demand,
-            choices.blindRows(),
-            merges.of(block, part.moves(), demand),
-            items::plan,
-            this::memberCounter));
+            Conjunctions.plan(
+                block,
+                part,
+                demand,
+                choices.blindRows(),
+                merges.of(block, part.moves(), demand),
+                items::plan,
+                this::memberCounter));
   }
 
   private int memberCounter(Item item) {

@@ -31,7 +31,11 @@ record SubqueryPlans(
     }
     Plan rows =
         subquery(
-            item, subquery.given(keys), 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE);
+            item,
+            subquery.given(keys),
+            0,
+            RowDemand.all(visible, demand.distinct()),
+            Long.MAX_VALUE);
     if (!item.repeatable()) {
       return once(rows, keys, visible, !seeds.isEmpty());
     }
@@ -66,7 +70,8 @@ record SubqueryPlans(
         new OnceOperator(body, keys.toArray(), joined.toArray(), builder.freshSlot(), together));
   }
 
-  private Plan subquery(Item item, Operation.Subquery subquery, int depth, RowDemand demand, long needed) {
+  private Plan subquery(
+      Item item, Operation.Subquery subquery, int depth, RowDemand demand, long needed) {
     if (depth == subquery.modifiers().size()) {
       Slots given = subquery.substituted();
       if (given.isEmpty()
@@ -80,9 +85,14 @@ record SubqueryPlans(
                 service,
                 new Leaves.ServiceUse(true, needed, demand.forgets(), demand.live()::has)));
       }
-      return builder.planned().ofStep(item, cutoffs.around(
-          subquery,
-          builder.block(subquery.body(), new Bound(given, given, given.isEmpty()), demand)));
+      return builder
+          .planned()
+          .ofStep(
+              item,
+              cutoffs.around(
+                  subquery,
+                  builder.block(
+                      subquery.body(), new Bound(given, given, given.isEmpty()), demand)));
     }
     Algebra modifier = subquery.modifiers().get(depth);
     RowDemand below = builder.merges().allowed(SubqueryModifiers.below(modifier, demand));

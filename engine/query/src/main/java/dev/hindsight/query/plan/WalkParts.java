@@ -135,7 +135,11 @@ record WalkParts(
             block, cut(goal, new Bound(given, given, false)), RowDemand.all(Slots.NONE, true));
     return builder.counted(
         block.item(move),
-        builder.planned().ofStep(block.item(move), new WalkPlans(builder).toGoal(walk, move.method(), before, test)));
+        builder
+            .planned()
+            .ofStep(
+                block.item(move),
+                new WalkPlans(builder).toGoal(walk, move.method(), before, test)));
   }
 
   private List<Part> cut(List<Choices.Move> moves, Bound entry) {

@@ -1,6 +1,5 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.query.plan.PlannedShortcuts;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -17,6 +16,7 @@ import dev.hindsight.query.Transaction;
 import dev.hindsight.query.plan.Colocation;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.PlanBuilder;
+import dev.hindsight.query.plan.PlannedShortcuts;
 import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Sources;
 import dev.hindsight.query.plan.Star;

@@ -28,8 +28,8 @@ import java.util.function.ToDoubleFunction;
 /**
  * How near each heavy shape comes to its best plan after a few runs, one query at a time.
  *
- * <p>Its plans are timed against its baseline on queries that it has not learned from. The best plan
- * is what the gateway's search finds for each class of the shape, on the queries that it has.
+ * <p>Its plans are timed against its baseline on queries that it has not learned from. The best
+ * plan is what the gateway's search finds for each class of the shape, on the queries that it has.
  */
 public final class Convergence {
   private static final double MOST_OVER_BEST = 2;
@@ -120,7 +120,8 @@ public final class Convergence {
                 : settings.timeoutSeconds;
         pupil.failed += Double.isInfinite(millis(taught(pupil, run), false, seconds)) ? 1 : 0;
       }
-      long due = start + TimeUnit.SECONDS.toNanos(settings.learnSeconds) * (run + 1) / settings.runs;
+      long due =
+          start + TimeUnit.SECONDS.toNanos(settings.learnSeconds) * (run + 1) / settings.runs;
       while (RealTime.nanos() < due) {
         LockSupport.parkNanos(due - RealTime.nanos());
       }
@@ -142,8 +143,8 @@ public final class Convergence {
   }
 
   /**
-   * The two take turns, and the least time of each counts. Where the plan in use is the baseline,
-   * a difference could only be noise, so one time stands for both.
+   * The two take turns, and the least time of each counts. Where the plan in use is the baseline, a
+   * difference could only be noise, so one time stands for both.
    */
   private void compareWithBaseline(Pupil pupil) throws IOException {
     List<Draw> onLearned = new ArrayList<>();
@@ -234,7 +235,8 @@ public final class Convergence {
     targets.judge(
         within == pupils.size(),
         "the time of %d of %d shapes is within %.1f times %s; the worst is %s, with %.2f"
-            .formatted(within, pupils.size(), most, of, worst.shape.name(), ratio.applyAsDouble(worst)));
+            .formatted(
+                within, pupils.size(), most, of, worst.shape.name(), ratio.applyAsDouble(worst)));
   }
 
   private double byTraffic(List<Pupil> pupils, ToDoubleFunction<Pupil> value) {

@@ -1,10 +1,10 @@
 package dev.hindsight.bench.scenario;
 
-import java.util.List;
 import dev.hindsight.bench.driver.Driver;
 import dev.hindsight.bench.driver.Endpoint;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The counters of {@code /metrics} that have no labels, summed over the gateways. */

@@ -146,8 +146,8 @@ class RewriteDifferentialTest {
                   isPast ? past : federation.catalog(),
                   stores);
           SplittableRandom plans = new SplittableRandom(own.nextLong());
-          check(federation, whole, query, plans, form.plansOnStores(), seed);
-          check(federation, other, query, plans, form.plansOnStores(), seed);
+          check(federation, whole, query, plans, form, seed);
+          check(federation, other, query, plans, form, seed);
           // Both judges let a path between variables match a term that the graph lacks.
           if (now.isPlain() && form != RewriteForm.GRAPHS && !query.text().contains(":absent")) {
             judge(now, query, seed);
@@ -174,7 +174,7 @@ class RewriteDifferentialTest {
       Sight sight,
       RandomQuery.Drawn query,
       SplittableRandom plans,
-      int plansOnStores,
+      RewriteForm form,
       long seed) {
     ParsedQuery parsed = Queries.parse(query.text(), null);
     ParsedQuery written = asWritten(query);
@@ -193,9 +193,11 @@ class RewriteDifferentialTest {
     }
     String expected = Specification.text(asRead(parsed, specified), query.ordered());
     List<Query> ways =
-        new ArrayList<>(Collections.nCopies(plansOnStores, federation.query(parsed, sight.stores)));
+        new ArrayList<>(
+            Collections.nCopies(form.plansOnStores(), federation.query(parsed, sight.stores)));
     ways.add(federation.onSomeCopy(parsed, sight.stores, plans));
-    ways.add(federation.query(parsed, sight.stores).on(federation.copy(Coverage.ALL)));
+    Query onCopy = federation.query(parsed, sight.stores).on(federation.copy(Coverage.ALL));
+    ways.addAll(Collections.nCopies(form.plansOnCopy(), onCopy));
     for (Query asked : ways) {
       String actual =
           query.outcome(

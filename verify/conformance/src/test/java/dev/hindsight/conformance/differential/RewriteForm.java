@@ -262,6 +262,11 @@ enum RewriteForm {
     return this == PRODUCTS ? 12 : 1;
   }
 
+  /** Few random plans keep a sort key behind dear steps while its rows come in a large batch. */
+  int plansOnCopy() {
+    return this == EARLY_KEYS ? 10 : 1;
+  }
+
   RandomQuery.Drawn draw(Random random) {
     String template = templates.get(random.nextInt(templates.size()));
     JoinPieces pieces = new JoinPieces(random);
