@@ -27,8 +27,17 @@ public final class Background {
 
   /** Whether any thread gives way here. */
   public static boolean givesWay() {
-    return System.getProperty("os.name").equals("Linux")
-        && Runtime.getRuntime().availableProcessors() <= FEW_CORES;
+    return canLower() && Runtime.getRuntime().availableProcessors() <= FEW_CORES;
+  }
+
+  /** Whether this system lets one thread have a low priority. */
+  public static boolean canLower() {
+    return System.getProperty("os.name").equals("Linux");
+  }
+
+  /** Lowers the calling thread for good, on any number of cores. It needs {@link #canLower}. */
+  public static void lowerCaller() {
+    lower(CALLING_THREAD);
   }
 
   /** Daemon threads of this name. Threads that they start in turn have their priority. */
@@ -40,7 +49,7 @@ public final class Background {
             .unstarted(
                 () -> {
                   if (givesWay()) {
-                    lower(CALLING_THREAD);
+                    lowerCaller();
                   }
                   task.run();
                 });

@@ -1,14 +1,16 @@
 package dev.hindsight.compact;
 
-import dev.hindsight.compact.memory.ReadAhead;
+import dev.hindsight.compact.SliceMerge.Share;
+import dev.hindsight.compact.memory.Allocator;
+import dev.hindsight.compact.memory.Helper;
+import dev.hindsight.compact.memory.SharedTasks;
 import dev.hindsight.compact.memory.Workers;
-import dev.hindsight.compact.table.ChunkWriter;
 import dev.hindsight.compact.table.Load;
-import dev.hindsight.compact.table.Pairs;
 import dev.hindsight.compact.table.Rows;
 import dev.hindsight.compact.table.Table;
 import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.terms.TermMerge;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.storage.QuadSource;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,20 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the rows of some parts into the tables, each predicate and direction by itself. A build
- * cuts large tables into slices by their keys, so that all threads work until its end.
+ * cuts large tables into slices by their keys, so that all threads and helpers work until its end.
  */
-final class BulkInsert {
-  /** A task's readers share this, within the next two bounds. */
-  private static final int BATCH_ROWS_IN_ALL = 1 << 17;
-
-  private static final int LEAST_BATCH_ROWS = 1 << 10;
-  private static final int MOST_BATCH_ROWS = 1 << 14;
+final class BulkInsert implements SharedTasks.Work {
   private static final int MOST_REMEMBERED_GRAPHS = 512;
 
   /** A graph with this share of a chunk's rows is scanned for, and its subjects are not listed. */
@@ -43,10 +41,11 @@ final class BulkInsert {
 
   private static final int SLICES_PER_THREAD = 16;
   private static final int LEAST_CHUNKS_PER_SLICE = 4;
-  private static final int SAMPLES_PER_SLICE = 4;
 
-  /** One part's rows of a predicate. */
-  private record Share(int part, int ordinal, long rows) {}
+  /** A helper's result must fit in a message, and losing it must cost little. */
+  private static final int MOST_CHUNKS_PER_SHARED_SLICE = 8;
+
+  private static final int SAMPLES_PER_SLICE = 4;
 
   /** One table's rows, and the chunks that its slices have given so far. */
   private static final class Job {
@@ -70,18 +69,27 @@ final class BulkInsert {
     }
   }
 
-  private record Task(Job job, int slice) {}
+  private record Task(Job job, int slice) {
+    SliceMerge.Slice rows() {
+      return new SliceMerge.Slice(
+          job.shares, job.isBackward(), job.bounds[slice], job.bounds[slice + 1]);
+    }
+  }
 
   private final List<Part> parts;
   private final TermMerge terms;
   private final Tables tables;
+  private final Allocator allocator;
   private final Workers workers;
   private final @Nullable Load load;
+  private final List<NumberedPart> numbered = new ArrayList<>();
+  private final SliceMerge merge;
+  private final List<Task> tasks = new ArrayList<>();
 
-  /** By part and number of a graph. */
-  private final int[][] sources;
+  /** By part. */
+  private final AtomicIntegerArray tasksLeft;
 
-  private final BitSet[] listed;
+  private final Map<Helper, SliceRequests> requests = new ConcurrentHashMap<>();
   private final Rows graphSubjects = new Rows();
   private long subjectsListed;
 
@@ -89,47 +97,43 @@ final class BulkInsert {
    * @param load null for the first rows of the tables
    */
   BulkInsert(
-      List<Part> parts, TermMerge terms, Tables tables, @Nullable Load load, Workers workers) {
+      List<Part> parts,
+      TermMerge terms,
+      Tables tables,
+      Allocator allocator,
+      @Nullable Load load,
+      Workers workers) {
     this.parts = parts;
     this.terms = terms;
     this.tables = tables;
+    this.allocator = allocator;
     this.load = load;
     this.workers = workers;
-    sources = new int[parts.size()][];
-    listed = new BitSet[parts.size()];
+    merge = new SliceMerge(numbered::get, tables.sources, workers.checkCancelled());
+    tasksLeft = new AtomicIntegerArray(parts.size());
   }
 
   void run() {
     numberSources();
     List<Job> jobs = jobs();
-    if (load == null && workers.threads() > 1) {
+    if (load == null && workers.expectedThreads() > 1) {
+      long rows = jobs.stream().mapToLong(job -> job.rows).sum();
       long sliceRows =
-          Math.max(
+          Math.clamp(
+              rows / SLICES_PER_THREAD / workers.expectedThreads(),
               (long) LEAST_CHUNKS_PER_SLICE * tables.chunkRows,
-              jobs.stream().mapToLong(job -> job.rows).sum()
-                  / SLICES_PER_THREAD
-                  / workers.threads());
+              workers.helpers().isEmpty()
+                  ? Long.MAX_VALUE
+                  : (long) MOST_CHUNKS_PER_SHARED_SLICE * tables.chunkRows);
       workers.forWaiting().forEach(jobs.size(), job -> cut(jobs.get(job), sliceRows));
     }
-    List<Task> tasks = new ArrayList<>();
-    AtomicIntegerArray tasksLeft = new AtomicIntegerArray(parts.size());
     for (Job job : jobs) {
       for (int slice = 0; slice < job.bounds.length - 1; slice++) {
         tasks.add(new Task(job, slice));
-        job.shares.forEach(share -> tasksLeft.incrementAndGet(share.part));
+        job.shares.forEach(share -> tasksLeft.incrementAndGet(share.part()));
       }
     }
-    workers.forEach(
-        tasks.size(),
-        number -> {
-          Task task = tasks.get(number);
-          take(task.job, task.slice);
-          for (Share share : task.job.shares) {
-            if (tasksLeft.decrementAndGet(share.part) == 0) {
-              terms.idsOf(share.part).free();
-            }
-          }
-        });
+    SharedTasks.run(workers, tasks.size(), this);
     tables.merge(Tables.OF_GRAPHS, graphSubjects, load, workers.checkCancelled());
   }
 
@@ -155,7 +159,7 @@ final class BulkInsert {
     byTable.forEach(
         (number, shares) -> {
           BitSet stores = new BitSet();
-          shares.forEach(share -> stores.set(parts.get(share.part).store()));
+          shares.forEach(share -> stores.set(parts.get(share.part()).store()));
           long rows = stores.stream().mapToLong(store -> storeRows[store]).sum();
           for (int direction = 0; direction < 2; direction++) {
             ranked.add(new Ranked(new Job(number + direction, shares), rows));
@@ -179,11 +183,12 @@ final class BulkInsert {
     long before = 0;
     int next = 0;
     for (Share share : job.shares) {
-      QuadSource quads = parts.get(share.part).quads();
-      for (long row; (row = next * job.rows / keys.length - before) < share.rows; next++) {
-        keys[next] = terms.idsOf(share.part).of(quads.keyAt(share.ordinal, job.isBackward(), row));
+      QuadSource quads = parts.get(share.part()).quads();
+      for (long row; (row = next * job.rows / keys.length - before) < share.rows(); next++) {
+        keys[next] =
+            terms.idsOf(share.part()).of(quads.keyAt(share.ordinal(), job.isBackward(), row));
       }
-      before += share.rows;
+      before += share.rows();
     }
     Arrays.sort(keys);
     job.bounds =
@@ -210,8 +215,8 @@ final class BulkInsert {
     for (int index = 0; index < parts.size(); index++) {
       Part part = parts.get(index);
       int[] graphs = part.quads().graphs();
-      sources[index] = new int[graphs.length];
-      listed[index] = new BitSet();
+      int[] sources = new int[graphs.length];
+      BitSet listed = new BitSet();
       for (int number = 0; number < graphs.length; number++) {
         int graph = terms.idsOf(index).of(graphs[number]);
         long rows = part.subtracted() ? 0 : part.quads().quadsIn(number);
@@ -226,126 +231,78 @@ final class BulkInsert {
         if (load != null && staged.size() < MOST_REMEMBERED_GRAPHS) {
           staged.put(key, source);
         }
-        sources[index][number] = source;
-        listed[index].set(number, !part.subtracted() && tables.sources.isIndexed(graph));
+        sources[number] = source;
+        listed.set(number, !part.subtracted() && tables.sources.isIndexed(graph));
       }
+      numbered.add(new NumberedPart(part.quads(), terms.idsOf(index), sources, listed));
     }
   }
 
   /**
    * A build's ids are in the order of its sources' own, so its rows come sorted. A load's may not.
    */
-  private void take(Job job, int slice) {
-    List<Reader> readers = new ArrayList<>();
-    try {
-      job.shares.forEach(share -> readers.add(new Reader(job, slice, share)));
-      merge(job, slice, readers.stream().filter(Reader::fill).toList());
-    } finally {
-      readers.forEach(reader -> reader.rows.close());
+  @Override
+  public void doHere(int number) {
+    Task task = tasks.get(number);
+    if (load == null) {
+      fill(task, merge.write(task.rows(), tables.chunkRows, allocator, this::listSubjects));
+    } else {
+      stage(task);
     }
+    release(task);
   }
 
-  private void merge(Job job, int slice, List<Reader> readers) {
-    ChunkWriter writer =
-        load == null ? tables.writer(Pairs.of(job.bounds[slice], 0), 0, tables.chunkRows) : null;
+  private void stage(Task task) {
     Rows batch = new Rows();
-    Tournament heads =
-        new Tournament(
-            readers.isEmpty()
-                ? new long[] {Tournament.OUT}
-                : readers.stream().mapToLong(Reader::head).toArray());
-    for (long pair; (pair = heads.least()) != Tournament.OUT; ) {
-      Reader least = readers.get(heads.winner());
-      int source = least.source();
-      heads.replace(++least.at < least.end || least.fill() ? least.head() : Tournament.OUT);
-      if (writer != null) {
-        writer.add(pair, source);
-        continue;
-      }
-      batch.add(pair, source);
-      if (batch.size() >= 2 * tables.chunkRows || heads.least() == Tournament.OUT) {
-        tables.merge(job.number, batch, load, workers.checkCancelled());
-        batch.clear();
-      }
-    }
-    if (writer != null) {
-      finish(job, slice, writer.finish());
+    merge.run(
+        task.rows(),
+        this::listSubjects,
+        (pairs, sources, from, to) -> {
+          batch.addAll(pairs, sources, from, to);
+          if (batch.size() >= 2 * tables.chunkRows) {
+            tables.merge(task.job.number, batch, load, workers.checkCancelled());
+            batch.clear();
+          }
+        });
+    if (batch.size() > 0) {
+      tables.merge(task.job.number, batch, load, workers.checkCancelled());
     }
   }
 
-  private void finish(Job job, int slice, Table.Span span) {
+  @Override
+  public byte[] ask(Helper helper, int number) {
+    return requests
+        .computeIfAbsent(helper, _ -> new SliceRequests(helper, numbered, tables))
+        .ask(tasks.get(number).rows(), part -> tasksLeft.get(part) == 0);
+  }
+
+  @Override
+  public void take(int number, Decoder result) {
+    fill(tasks.get(number), Table.Span.decode(result, allocator));
+    listSubjects(Rows.decode(result));
+    release(tasks.get(number));
+  }
+
+  private void fill(Task task, Table.Span span) {
+    Job job = task.job;
     synchronized (job) {
-      job.written.put(slice, span);
+      job.written.put(task.slice, span);
       if (job.written.size() == job.bounds.length - 1) {
         tables.fill(job.number, Table.Span.joined(job.written.values()));
       }
     }
   }
 
-  private final class Reader {
-    private final int part;
-    private final boolean backward;
-    private final ReadAhead<RowBatch> rows;
-    private int[] keys = {};
-    private int[] values = {};
-    private int[] graphs = {};
-    int at;
-    int end;
-
-    Reader(Job job, int slice, Share share) {
-      part = share.part;
-      backward = job.isBackward();
-      int from = terms.idsOf(part).firstFrom(job.bounds[slice]);
-      int to = terms.idsOf(part).firstFrom(job.bounds[slice + 1]);
-      int batchRows =
-          Math.clamp(BATCH_ROWS_IN_ALL / job.shares.size(), LEAST_BATCH_ROWS, MOST_BATCH_ROWS);
-      rows =
-          RowBatch.readAhead(
-              () -> parts.get(part).quads().rows(share.ordinal, backward, from, to),
-              Math.clamp(share.rows + 1, 1, batchRows));
-    }
-
-    long head() {
-      return Pairs.of(keys[at], values[at]);
-    }
-
-    int source() {
-      return sources[part][graphs[at]];
-    }
-
-    boolean fill() {
-      workers.checkCancelled().run();
-      at = 0;
-      RowBatch batch = rows.next();
-      if (batch == null) {
-        return false;
+  private void release(Task task) {
+    for (Share share : task.job.shares) {
+      if (tasksLeft.decrementAndGet(share.part()) == 0) {
+        terms.idsOf(share.part()).free();
       }
-      keys = batch.keys;
-      values = batch.values;
-      graphs = batch.graphs;
-      end = batch.size;
-      TermMerge.Ids ids = terms.idsOf(part);
-      for (int row = 0; row < end; row++) {
-        keys[row] = ids.of(keys[row]);
-        values[row] = ids.of(values[row]);
-      }
-      if (!backward && !listed[part].isEmpty()) {
-        listSubjects(this);
-      }
-      return end > 0;
     }
   }
 
-  private synchronized void listSubjects(Reader reader) {
-    for (int row = 0; row < reader.end; row++) {
-      int number = reader.graphs[row];
-      boolean repeats =
-          row > 0 && number == reader.graphs[row - 1] && reader.keys[row] == reader.keys[row - 1];
-      if (!repeats && listed[reader.part].get(number)) {
-        int source = sources[reader.part][number];
-        graphSubjects.add(Pairs.of(tables.sources.graph(source), reader.keys[row]), source);
-      }
-    }
+  private synchronized void listSubjects(Rows subjects) {
+    graphSubjects.addAll(subjects);
     if (graphSubjects.size()
         >= Math.max(2L * tables.chunkRows, subjectsListed / LISTED_PER_WAITING)) {
       tables.merge(Tables.OF_GRAPHS, graphSubjects, load, workers.checkCancelled());

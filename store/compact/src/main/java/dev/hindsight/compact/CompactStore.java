@@ -95,12 +95,12 @@ public final class CompactStore implements AutoCloseable {
           threads.checkCancelled().run();
           room.check(allocator.bytes(), working.get().getAsLong());
         };
-    Workers workers = new Workers(threads.threads(), threads.spareThreads(), check);
+    Workers workers = threads.checking(check);
     try (TermMerge terms = termsOf(parts, workers)) {
       working.set(terms::bytes);
       Dictionary dictionary = terms.build(allocator, mixes);
       Tables tables = new Tables(new Sources(), chunkRows, allocator);
-      new BulkInsert(parts, terms, tables, null, workers).run();
+      new BulkInsert(parts, terms, tables, allocator, null, workers).run();
       return new CompactStore(allocator, dictionary, tables);
     } catch (RuntimeException | Error failure) {
       allocator.close();
@@ -148,7 +148,7 @@ public final class CompactStore implements AutoCloseable {
       synchronized (addingTerms) {
         terms.addTo(dictionary, allocator);
       }
-      new BulkInsert(parts, terms, tables, load, workers).run();
+      new BulkInsert(parts, terms, tables, allocator, load, workers).run();
       return load;
     } catch (RuntimeException | Error failure) {
       tables.discard(load);

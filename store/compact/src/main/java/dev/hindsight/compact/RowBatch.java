@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 
 /** Some rows of a source, by its own ordinals. */
 final class RowBatch {
-  private static final int STEP = 256;
+  private static final int STEP = 1024;
 
   int[] keys = {};
   int[] values = {};
@@ -16,16 +16,16 @@ final class RowBatch {
   /** Opens a reader, which may block too, and reads about so many rows at a time. */
   static ReadAhead<RowBatch> readAhead(Supplier<QuadSource.RowReader> opener, int rows) {
     QuadSource.RowReader[] reader = {null};
+    int[][] step = new int[3][Math.min(STEP, rows)];
     return new ReadAhead<>(
         RowBatch::new,
         batch -> {
           reader[0] = reader[0] == null ? opener.get() : reader[0];
-          return batch.fill(reader[0], rows);
+          return batch.fill(reader[0], rows, step);
         });
   }
 
-  private boolean fill(QuadSource.RowReader reader, int rows) {
-    int[][] step = new int[3][Math.min(STEP, rows)];
+  private boolean fill(QuadSource.RowReader reader, int rows, int[][] step) {
     size = 0;
     for (int count;
         size < rows && (count = reader.next(step[0], step[1], step[2])) > 0;

@@ -37,6 +37,15 @@ final class Tournament {
     return numbers[0];
   }
 
+  /** The least number but the winner's. */
+  long second() {
+    long second = OUT;
+    for (int node = (players[0] + players.length) >>> 1; node > 0; node >>>= 1) {
+      second = Math.min(second, numbers[node]);
+    }
+    return second;
+  }
+
   /** Gives the winner its next number. Who then wins cannot be predicted, so it has no branch. */
   void replace(long next) {
     int player = players[0];

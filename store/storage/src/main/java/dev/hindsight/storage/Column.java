@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.ByteWords;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.io.IOException;
@@ -42,6 +43,37 @@ final class Column {
       int end = Math.min(to, at + BLOCK - ((index + at - from) & (BLOCK - 1)));
       for (; at < end; at++) {
         into[at] = minimum + (int) unpack(place, index + at - from);
+      }
+    }
+  }
+
+  /** A buffer for {@link #scan}. */
+  static byte[] newScratch() {
+    return new byte[BLOCK * Long.BYTES];
+  }
+
+  /**
+   * Writes so many numbers at the start of an array. It copies each block from the file at once,
+   * which is quicker than {@link #read} where they are many.
+   */
+  void scan(int index, int[] into, int count, byte[] scratch) {
+    for (int at = 0; at < count; ) {
+      long entry = entryOf(index + at);
+      int minimum = (int) file.getLong(entry);
+      long place = file.getLong(entry + Long.BYTES);
+      int width = (int) place & ((1 << WIDTH_BITS) - 1);
+      int first = (index + at) & (BLOCK - 1);
+      int end = Math.min(count, at + BLOCK - first);
+      int skipped = first * width / Byte.SIZE;
+      int bit = first * width - skipped * Byte.SIZE;
+      file.copy(
+          (place >>> WIDTH_BITS) + skipped,
+          scratch,
+          0,
+          Math.ceilDiv(bit + (end - at) * width, Byte.SIZE));
+      long mask = (1L << width) - 1;
+      for (; at < end; at++, bit += width) {
+        into[at] = minimum + (int) ((ByteWords.get(scratch, bit >>> 3) >>> (bit & 7)) & mask);
       }
     }
   }

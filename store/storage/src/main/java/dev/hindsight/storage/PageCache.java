@@ -1,9 +1,10 @@
 package dev.hindsight.storage;
 
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongPredicate;
 
 /**
@@ -24,6 +25,9 @@ final class PageCache {
   /** Far more than there are threads, each of which may be filling one. */
   private static final int LEAST_SLOTS = 512;
 
+  /** A cache that takes runs of pages has thousands of slots, so this leaves many to evict. */
+  private static final int PAGES_AT_ONCE = 16;
+
   interface Filler {
     void fill(ByteBuffer slot);
   }
@@ -32,7 +36,10 @@ final class PageCache {
 
   private final int mostSlots;
   private final LongPredicate mayHold;
-  private final BitSet filling = new BitSet();
+
+  /** A bit for each slot. It is cleared without the lock, so nobody waits while it holds slots. */
+  private final AtomicLongArray filling;
+
   private PageTable[] tables = new PageTable[LEAST_SLOTS];
   private int[] pages = new int[LEAST_SLOTS];
   private int slots;
@@ -47,6 +54,7 @@ final class PageCache {
     this.memory = memory;
     this.mayHold = mayHold;
     mostSlots = (int) Math.min(SLOT_MASK, memory.byteSize() >>> PAGE_BITS);
+    filling = new AtomicLongArray(mostSlots / Long.SIZE + 1);
   }
 
   /** Where in the memory a ticket's page starts. */
@@ -62,15 +70,48 @@ final class PageCache {
       table.enter(page, ticket);
       return ticket;
     } finally {
-      synchronized (this) {
-        filling.clear((int) ticket & SLOT_MASK);
+      endFilling(ticket);
+    }
+  }
+
+  private boolean isFilling(int slot) {
+    return (filling.get(slot / Long.SIZE) >>> slot & 1) != 0;
+  }
+
+  private void endFilling(long ticket) {
+    int slot = (int) ticket & SLOT_MASK;
+    filling.addAndGet(slot / Long.SIZE, -(1L << slot));
+  }
+
+  /**
+   * Does as {@link #load} for the pages that some bytes fill, and returns the first one's ticket.
+   * Many threads may be at it, so it takes the lock for many pages at once.
+   */
+  long loadAll(PageTable table, int firstPage, byte[] bytes) {
+    long[] tickets = new long[Math.ceilDiv(bytes.length, PAGE_BYTES)];
+    for (int end = tickets.length; end > 0; end -= PAGES_AT_ONCE) {
+      int first = Math.max(0, end - PAGES_AT_ONCE);
+      takeAll(table, firstPage, tickets, first, end);
+      for (int at = end - 1; at >= first; at--) {
+        int from = at * PAGE_BYTES;
+        int count = Math.min(PAGE_BYTES, bytes.length - from);
+        MemorySegment.copy(bytes, from, memory, ValueLayout.JAVA_BYTE, start(tickets[at]), count);
+        table.enter(firstPage + at, tickets[at]);
+        endFilling(tickets[at]);
       }
+    }
+    return tickets[0];
+  }
+
+  private synchronized void takeAll(PageTable table, int firstPage, long[] into, int from, int to) {
+    for (int at = to - 1; at >= from; at--) {
+      into[at] = take(table, firstPage + at);
     }
   }
 
   private synchronized long take(PageTable table, int page) {
     int slot = mayGrow() ? grow() : evict();
-    filling.set(slot);
+    filling.addAndGet(slot / Long.SIZE, 1L << slot);
     table.reserve(page);
     tables[slot] = table;
     pages[slot] = page;
@@ -94,7 +135,7 @@ final class PageCache {
     do {
       slot = oldest;
       oldest = (oldest + 1) % slots;
-    } while (filling.get(slot));
+    } while (isFilling(slot));
     withdraw(slot);
     return slot;
   }
@@ -106,7 +147,7 @@ final class PageCache {
   /** Gives memory back, short of any slot that is being filled. */
   synchronized void shrinkTo(long bytes) {
     long before = bytes();
-    while (slots > LEAST_SLOTS && bytes() > bytes && !filling.get(slots - 1)) {
+    while (slots > LEAST_SLOTS && bytes() > bytes && !isFilling(slots - 1)) {
       withdraw(--slots);
     }
     if (bytes() < before) {

@@ -127,16 +127,7 @@ public final class RemoteSegments implements AutoCloseable {
       if (bytes.length != run.length) {
         throw new HindsightException(ErrorCode.NOT_READY, "a segment arrived in part");
       }
-      long ticket = NO_TICKET;
-      for (int each = Math.ceilDiv(bytes.length, PAGE_BYTES) - 1; each >= 0; each--) {
-        int from = each * PAGE_BYTES;
-        ticket =
-            cache.load(
-                tickets,
-                page + each,
-                slot -> slot.put(bytes, from, Math.min(PAGE_BYTES, bytes.length - from)));
-      }
-      return ticket;
+      return cache.loadAll(tickets, page, bytes);
     }
 
     void askForAll() {

@@ -173,6 +173,7 @@ final class SegmentSource implements QuadSource {
     private final Adjacency.Part part;
     private final int[] someKeys = new int[KEYS_AT_A_TIME];
     private final int[] ends = new int[KEYS_AT_A_TIME];
+    private final byte[] scratch = Column.newScratch();
     private final int endKey;
     private final int endRow;
     private int row;
@@ -206,6 +207,9 @@ final class SegmentSource implements QuadSource {
       while (kept == 0 && row < endRow) {
         long first = body.placeOf(backward, row);
         int count = read(keys, values, graphNumbers);
+        if (deleted == null && !index.tagged && !cleared.get(0)) {
+          return count;
+        }
         long word = 0;
         for (int i = 0; i < count; i++) {
           long place = first + i;
@@ -226,19 +230,41 @@ final class SegmentSource implements QuadSource {
       if (keyAt == keyCount) {
         keyAt = 0;
         keyCount = Math.min(KEYS_AT_A_TIME, endKey - nextKey);
-        index.keys.read(nextKey, someKeys, 0, keyCount);
-        index.readStarts(part, nextKey + 1, ends, keyCount);
+        index.keys.scan(nextKey, someKeys, keyCount, scratch);
+        if (part.hasOneRowPerKey()) {
+          index.readStarts(part, nextKey + 1, ends, keyCount);
+        } else {
+          index.starts.scan(nextKey + 1, ends, keyCount, scratch);
+        }
         nextKey += keyCount;
       }
       int count = Math.min(keys.length, ends[keyCount - 1] - row);
-      index.values.read(row, values, 0, count);
-      index.readTags(row, tags, count);
-      for (int i = 0; i < count; i++) {
-        keys[i] = someKeys[keyAt];
-        keyAt += (ends[keyAt] - row - i - 2) >>> 31;
+      index.values.scan(row, values, count, scratch);
+      if (index.tagged) {
+        index.tags.scan(row, tags, count, scratch);
+      } else {
+        Arrays.fill(tags, 0, count, 0);
       }
+      spreadKeys(keys, count);
       row += count;
       return count;
+    }
+
+    /**
+     * Writes each key at its first row, and then carries it on, so that no row waits for a load.
+     */
+    private void spreadKeys(int[] keys, int count) {
+      Arrays.fill(keys, 0, count, 0);
+      int key = keyAt;
+      keys[0] = someKeys[key];
+      for (int next; (next = ends[key] - row) < count; ) {
+        keys[next] = someKeys[++key];
+      }
+      keyAt = ends[key] - row == count ? key + 1 : key;
+      for (int i = 0, last = 0; i < count; i++) {
+        last = Math.max(last, keys[i]);
+        keys[i] = last;
+      }
     }
   }
 }

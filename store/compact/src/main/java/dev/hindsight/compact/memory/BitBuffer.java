@@ -26,6 +26,30 @@ public final class BitBuffer {
     }
   }
 
+  /** Appends a field for each index in a range, with one column's number above the other's. */
+  public void addAll(int[] high, int[] low, int from, int to, int lowWidth, int width) {
+    int most = full + (int) (((long) (to - from) * width + used) / Long.SIZE) + 1;
+    long[] all = most > words.length ? Arrays.copyOf(words, Math.max(most, 2 * full)) : words;
+    int at = full;
+    long open = word;
+    int bits = used;
+    for (int i = from; i < to; i++) {
+      long value = (long) high[i] << lowWidth | low[i];
+      open |= value << bits;
+      all[at] = open;
+      bits += width;
+      // Whether a word is full cannot be predicted, so this has no branch.
+      long isFull = -(bits >>> 6);
+      at += bits >>> 6;
+      bits &= Long.SIZE - 1;
+      open ^= (open ^ (value >>> (width - bits))) & isFull;
+    }
+    words = all;
+    full = at;
+    word = open;
+    used = bits;
+  }
+
   public void addInt(int value) {
     add(Integer.toUnsignedLong(value), Integer.SIZE);
   }

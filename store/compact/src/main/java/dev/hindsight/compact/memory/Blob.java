@@ -1,8 +1,11 @@
 package dev.hindsight.compact.memory;
 
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Bytes that never change. They end with a header that locates their parts, and with that header's
@@ -15,6 +18,18 @@ public record Blob(long address, int bytes, long name) {
     long end = address + bytes - Long.BYTES;
     long length = Memory.word(end);
     return new Decoder(Memory.ALL.asSlice(end - length, length).toArray(ValueLayout.JAVA_BYTE));
+  }
+
+  /** For another node. */
+  public void encode(Encoder out) {
+    out.bytes(toBytes());
+  }
+
+  public static Blob decode(Decoder in, Allocator allocator) {
+    Slice content = in.slice(new Slice());
+    Blob blob = allocator.allocate(content.length(), ThreadLocalRandom.current().nextLong());
+    blob.buffer().put(content.array(), content.offset(), content.length());
+    return blob;
   }
 
   byte[] toBytes() {

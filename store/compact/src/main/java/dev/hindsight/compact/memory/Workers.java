@@ -1,7 +1,9 @@
 package dev.hindsight.compact.memory;
 
+import dev.hindsight.core.Background;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Time;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -16,9 +18,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param spareThreads so many more join one by one while the work gets too little of the machine,
  *     because its threads wait for busy cores or busy nodes
+ * @param idleThreads so many more run at a low priority, on the cores that nothing else wants
+ * @param helpers other nodes, which {@link SharedTasks} deals tasks to as well
  * @param checkCancelled called often, from any of them; it throws to abandon the work
  */
-public record Workers(int threads, int spareThreads, Runnable checkCancelled) {
+public record Workers(
+    int threads, int spareThreads, int idleThreads, List<Helper> helpers, Runnable checkCancelled) {
   /** The caller's thread, to the end. */
   public static final Workers CALLER = new Workers(1, () -> {});
 
@@ -29,6 +34,20 @@ public record Workers(int threads, int spareThreads, Runnable checkCancelled) {
 
   public Workers(int threads, Runnable checkCancelled) {
     this(threads, 0, checkCancelled);
+  }
+
+  public Workers(int threads, int spareThreads, Runnable checkCancelled) {
+    this(threads, spareThreads, 0, List.of(), checkCancelled);
+  }
+
+  /** The threads that work should be cut up for. Each helper is taken to have as many. */
+  public int expectedThreads() {
+    return (threads + idleThreads) * (1 + helpers.size());
+  }
+
+  /** With another check. */
+  public Workers checking(Runnable other) {
+    return new Workers(threads, spareThreads, idleThreads, helpers, other);
   }
 
   /** Many more, for tasks that mostly wait for other nodes, and need no memory. */
@@ -48,6 +67,13 @@ public record Workers(int threads, int spareThreads, Runnable checkCancelled) {
     try {
       for (int i = 1; i < Math.min(threads, tasks); i++) {
         crew.start(crew::work);
+      }
+      for (int i = 0; i < Math.min(idleThreads, tasks - threads); i++) {
+        crew.start(
+            () -> {
+              Background.lowerCaller();
+              crew.work();
+            });
       }
       if (spareThreads > 0 && tasks > threads) {
         crew.start(() -> reinforce(crew));

@@ -6,6 +6,7 @@ import dev.hindsight.compact.memory.Blob;
 import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.core.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,24 +17,25 @@ public final class ChunkWriter {
 
   private static final int START_BITS = 8;
 
-  /** What a writer works in: some 20 MB for full chunks. One that has finished may pass them on. */
-  static final class Buffers {
-    private final Rows rows = new Rows();
-    private final Rows scratch = new Rows();
+  /** What a writer works in: some 12 MB for full chunks. One that has finished may pass them on. */
+  public static final class Buffers {
+    private final CodeWindows windows = new CodeWindows();
     private final BitBuffer out = new BitBuffer();
 
-    // Of the chunk that is being packed: by key, and by row.
-    private int[] keys = {};
-    private int[] firstRows = {};
-    private int[] codes = {};
-    private int[] members = {};
+    // Of the chunk that is being gathered: by key, by pair, and by slot.
+    private int[] keys = new int[16];
+    private int[] firstRows = new int[16];
+    private int[] codes = new int[16];
+    private int[] members = new int[16];
+    private int[] starts = {0};
 
-    private void fitRows() {
-      if (keys.length <= rows.size) {
-        keys = new int[rows.pairs.length + 1];
-        firstRows = new int[keys.length];
-        codes = new int[keys.length];
-        members = new int[keys.length];
+    private void fit(int pairs) {
+      if (keys.length <= pairs) {
+        int length = Math.max(pairs + 1, keys.length + keys.length / 2);
+        keys = Arrays.copyOf(keys, length);
+        firstRows = Arrays.copyOf(firstRows, length);
+        codes = Arrays.copyOf(codes, length);
+        members = Arrays.copyOf(members, length);
       }
     }
   }
@@ -43,17 +45,26 @@ public final class ChunkWriter {
   private final long floor;
   private final int usualRows;
   private final Buffers buffers;
-  private final Rows rows;
-  private final Rows scratch;
   private final BitBuffer out;
   private final List<Chunk> chunks = new ArrayList<>();
   private final List<Long> fences = new ArrayList<>();
+
+  // Of the chunk that is being gathered. A pair has a row for each of its sources.
+  private RowSources.Writer sets;
+  private int rows;
+  private int pairCount;
+  private int keyCount;
   private long lastPair;
+
+  /** The sources of the last pair, once it has several. */
+  private int[] repeats = new int[2];
+
+  private int repeatCount;
 
   /**
    * @param fence the least pair that the first chunk is for
    */
-  ChunkWriter(
+  public ChunkWriter(
       long fence,
       long floor,
       int usualRows,
@@ -61,41 +72,108 @@ public final class ChunkWriter {
       Allocator allocator,
       Buffers buffers) {
     this.buffers = buffers;
-    rows = buffers.rows;
-    scratch = buffers.scratch;
     out = buffers.out;
     this.sources = sources;
     this.allocator = allocator;
     this.floor = floor;
     this.usualRows = usualRows;
+    sets = new RowSources.Writer(sources);
     fences.add(fence);
   }
 
   /** The sources of one pair come together, in any order. */
   public void add(long pair, int source) {
-    if (rows.size > usualRows / ROWS_PER_LEAST_ROW && pair != lastPair) {
-      cutIfDue(pair);
+    if (pair == lastPair && pairCount > 0) {
+      repeat(source);
+      return;
     }
-    rows.add(pair, source);
+    endRepeats();
+    int key = Pairs.key(pair);
+    int lastKey = Pairs.key(lastPair);
+    if (rows > usualRows / ROWS_PER_LEAST_ROW && endsChunk(rows, buffers.keys[0], lastKey, key)) {
+      chunks.add(pack());
+      fences.add(key == lastKey ? pair : Pairs.of(key, 0));
+    }
+    buffers.fit(pairCount + 1);
+    if (keyCount == 0 || key != lastKey) {
+      buffers.keys[keyCount] = key;
+      buffers.firstRows[keyCount++] = pairCount;
+    }
+    buffers.codes[pairCount] = Pairs.value(pair);
+    buffers.members[pairCount++] = sets.of(source);
+    rows++;
     lastPair = pair;
   }
 
-  private void cutIfDue(long pair) {
-    int key = Pairs.key(pair);
-    int gap = key - Pairs.key(lastPair);
-    if (gap == 0
-        ? rows.size >= usualRows + usualRows / 4
-        : rows.size >= usualRows
-            || gap
-                > (Pairs.key(lastPair) - Pairs.key(rows.pairs[0])) / 2
-                    + usualRows / ROWS_PER_LEAST_ROW) {
-      chunks.add(pack());
-      fences.add(gap == 0 ? pair : Pairs.of(key, 0));
+  /** Adds many rows, much more quickly than one by one. */
+  public void addAll(long[] pairs, int[] tags, int from, int to) {
+    for (int at = from; at < to; ) {
+      add(pairs[at], tags[at]);
+      at = repeatCount > 0 ? at + 1 : addPlain(pairs, tags, at + 1, to);
+    }
+  }
+
+  /** Adds rows until one repeats a pair or may end the chunk, and returns its index. */
+  private int addPlain(long[] pairs, int[] tags, int from, int to) {
+    buffers.fit(pairCount + to - from);
+    int[] keys = buffers.keys;
+    int[] firstRows = buffers.firstRows;
+    int[] codes = buffers.codes;
+    int[] members = buffers.members;
+    RowSources.Writer ownSets = sets;
+    int firstKey = keys[0];
+    int placeOfFirst = pairCount - from;
+    int rowOfFirst = rows - from;
+    int keysSoFar = keyCount;
+    long last = lastPair;
+    int at = from;
+    for (; at < to; at++) {
+      long pair = pairs[at];
+      int key = Pairs.key(pair);
+      int lastKey = Pairs.key(last);
+      if (pair == last || endsChunk(rowOfFirst + at, firstKey, lastKey, key)) {
+        break;
+      }
+      keys[keysSoFar] = key;
+      firstRows[keysSoFar] = placeOfFirst + at;
+      keysSoFar += (lastKey - key) >>> 31;
+      codes[placeOfFirst + at] = Pairs.value(pair);
+      members[placeOfFirst + at] = ownSets.of(tags[at]);
+      last = pair;
+    }
+    pairCount = placeOfFirst + at;
+    rows = rowOfFirst + at;
+    keyCount = keysSoFar;
+    lastPair = last;
+    return at;
+  }
+
+  /** Whether a chunk that is not tiny ends before a new pair. A long list may stretch it. */
+  private boolean endsChunk(int size, int firstKey, int lastKey, int key) {
+    return key - lastKey > ((lastKey - firstKey) >> 1) + usualRows / ROWS_PER_LEAST_ROW
+        || (size >= usualRows && (key != lastKey || size >= usualRows + usualRows / 4));
+  }
+
+  private void repeat(int source) {
+    if (repeatCount == 0) {
+      repeats[repeatCount++] = buffers.members[pairCount - 1];
+    } else if (repeatCount == repeats.length) {
+      repeats = Arrays.copyOf(repeats, 2 * repeatCount);
+    }
+    repeats[repeatCount++] = source;
+    rows++;
+  }
+
+  private void endRepeats() {
+    if (repeatCount > 0) {
+      buffers.members[pairCount - 1] = sets.of(repeats, repeatCount);
+      repeatCount = 0;
     }
   }
 
   /** The chunks, of which there is at least one. */
   public Table.Span finish() {
+    endRepeats();
     chunks.add(pack());
     return new Table.Span(
         fences.stream().mapToLong(Long::longValue).toArray(), chunks.toArray(Chunk[]::new));
@@ -107,41 +185,25 @@ public final class ChunkWriter {
   }
 
   private Chunk pack() {
-    RowSources.Writer sets = new RowSources.Writer(sources);
-    buffers.fitRows();
-    int[] keys = buffers.keys;
-    int[] firstRows = buffers.firstRows;
-    int keyCount = 0;
-    int count = 0;
-    for (int from = 0, to; from < rows.size; from = to) {
-      long pair = rows.pairs[from];
-      to = from + 1;
-      while (to < rows.size && rows.pairs[to] == pair) {
-        to++;
-      }
-      if (keyCount == 0 || keys[keyCount - 1] != Pairs.key(pair)) {
-        keys[keyCount] = Pairs.key(pair);
-        firstRows[keyCount++] = count;
-      }
-      buffers.codes[count] = Pairs.value(pair);
-      buffers.members[count++] = sets.of(rows.tags, from, to);
-    }
-    firstRows[keyCount] = count;
+    buffers.firstRows[keyCount] = pairCount;
     Encoder header =
         new Encoder()
             .number(floor)
-            .number(count)
-            .number(Math.ceilDiv(rows.size, Math.max(1, count)));
-    rows.clear();
-    return new Chunk(write(sets, keyCount, count, header));
+            .number(pairCount)
+            .number(Math.ceilDiv(rows, Math.max(1, pairCount)));
+    Chunk chunk = new Chunk(write(header));
+    sets = new RowSources.Writer(sources);
+    rows = 0;
+    pairCount = 0;
+    keyCount = 0;
+    return chunk;
   }
 
-  private Blob write(RowSources.Writer sets, int keyCount, int count, Encoder header) {
+  private Blob write(Encoder header) {
     int[] keys = buffers.keys;
-    int[] firstRows = buffers.firstRows;
     int[] codes = buffers.codes;
-    int[] members = buffers.members;
-    int memberWidth = sets.write(members, count, scratch, out, header);
+    int count = pairCount;
+    int memberWidth = sets.write(buffers.members, count, buffers.windows, out, header);
     boolean oneEach = keyCount == count;
     boolean direct =
         KeyDirectory.isDirect(
@@ -149,34 +211,60 @@ public final class ChunkWriter {
     KeyDirectory.write(keys, keyCount, direct, out, header);
     int slots = direct ? KeyDirectory.span(keys, keyCount) : keyCount;
     int bias = oneEach && slots > count ? 1 : 0;
-    int codeWidth = Codebook.write(codes, count, bias == 1, scratch, out, header);
+    int codeWidth = Codebook.write(codes, count, bias == 1, buffers.windows, out, header);
     header.number(bias).number(out.align(1)).bool(!oneEach);
 
+    if (!oneEach) {
+      writeLists(slots, direct, codeWidth, memberWidth);
+      ListStarts.write(buffers.starts, slots, out, header);
+    } else if (bias == 0) {
+      out.addAll(codes, buffers.members, 0, count, memberWidth, codeWidth + memberWidth);
+    } else {
+      writeWithGaps(codeWidth + memberWidth, memberWidth);
+    }
+    return out.finish(header, allocator);
+  }
+
+  /** A field for each id, in which a code of 0 says that it has no row. */
+  private void writeWithGaps(int width, int memberWidth) {
+    int[] keys = buffers.keys;
+    for (int row = 0; row < pairCount; row++) {
+      for (int gap = row == 0 ? 0 : keys[row] - keys[row - 1] - 1; gap > 0; gap--) {
+        out.add(0, width);
+      }
+      out.add((buffers.codes[row] + 1L) << memberWidth | buffers.members[row], width);
+    }
+  }
+
+  /** Writes the short lists between two long ones together, and notes where each list starts. */
+  private void writeLists(int slots, boolean direct, int codeWidth, int memberWidth) {
+    int[] keys = buffers.keys;
+    int[] firstRows = buffers.firstRows;
+    buffers.starts = buffers.starts.length <= slots ? new int[slots + 1] : buffers.starts;
+    int[] starts = buffers.starts;
     LongLists longLists = new LongLists(0, codeWidth, memberWidth);
     int width = codeWidth + memberWidth;
     long origin = out.position();
-    int[] starts = new int[slots + 1];
+    int written = 0;
     int field = 0;
     for (int slot = 0, key = 0; slot < slots; slot++) {
-      if (direct && keys[key] != keys[0] + slot) {
-        field += bias;
-      } else if (firstRows[key + 1] - firstRows[key] >= LongLists.LEAST_ROWS) {
-        longLists.write(codes, members, firstRows[key], firstRows[++key], out);
+      int present = !direct || keys[key] == keys[0] + slot ? 1 : 0;
+      int length = firstRows[key + present] - firstRows[key];
+      if (length < LongLists.LEAST_ROWS) {
+        field += length;
+      } else {
+        out.addAll(buffers.codes, buffers.members, written, firstRows[key], memberWidth, width);
+        written = firstRows[key + 1];
+        longLists.write(buffers.codes, buffers.members, firstRows[key], written, out);
         field =
             Math.max(
                 field + LongLists.LEAST_ROWS, (int) Math.ceilDiv(out.position() - origin, width));
-      } else {
-        for (int row = firstRows[key++]; row < firstRows[key]; row++, field++) {
-          out.add((long) (codes[row] + bias) << memberWidth | members[row], width);
-        }
+        out.padTo(origin + (long) field * width);
       }
-      out.padTo(origin + (long) field * width);
+      key += present;
       starts[slot + 1] = field;
     }
-    if (!oneEach) {
-      ListStarts.write(starts, slots, out, header);
-    }
-    return out.finish(header, allocator);
+    out.addAll(buffers.codes, buffers.members, written, pairCount, memberWidth, width);
   }
 
   /** About the width of some values' codes, by how often a few of them repeat. */

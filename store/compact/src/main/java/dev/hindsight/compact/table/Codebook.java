@@ -16,12 +16,6 @@ import dev.hindsight.core.Encoder;
  * @param width the bits of a code
  */
 record Codebook(int base, long windows, int count, int shift, int width) {
-  /** Reading a window's start costs time too, so it must save a bit in so many. */
-  private static final int LEAST_SAVING = 32;
-
-  /** A start takes 32, and counts for more since many of them do not stay in the cache. */
-  private static final int WINDOW_BITS = 128;
-
   static Codebook read(Blob blob, Decoder header) {
     int base = header.natural() - 1;
     long at = header.number();
@@ -77,69 +71,16 @@ record Codebook(int base, long windows, int count, int shift, int width) {
    * @param spare whether one code more than the greatest must fit too
    */
   static int write(
-      int[] numbers, int size, boolean spare, Rows sorted, BitBuffer out, Encoder header) {
-    sorted.clear();
-    // Equal neighbours are sorted once.
-    for (int i = 0; i < size; i++) {
-      if (i == 0 || numbers[i] != numbers[i - 1]) {
-        sorted.add(numbers[i], i);
-      }
-    }
-    sorted.sort();
-    long[] order = sorted.pairs;
-    int base = sorted.size == 0 ? 0 : (int) order[0];
-    int shift = bestShift(sorted, size, spare ? 1 : 0);
+      int[] numbers, int size, boolean spare, CodeWindows windows, BitBuffer out, Encoder header) {
+    windows.choose(numbers, size, spare ? 1 : 0);
     int at = out.align(Integer.BYTES);
-    int count = 0;
-    int code = 0;
-    for (int i = 0; i < sorted.size; i++) {
-      int distance = (int) order[i] - base;
-      if (i == 0 || distance >>> shift != ((int) order[i - 1] - base) >>> shift) {
-        out.addInt(base + (distance >>> shift << shift));
-        count++;
-      }
-      code = (count - 1) << shift | (distance & (int) ((1L << shift) - 1));
-      // A complement tells the rows that have their codes from their equal neighbours.
-      numbers[sorted.tags[i]] = ~code;
-    }
-    for (int i = 0; i < size; i++) {
-      numbers[i] = numbers[i] < 0 ? ~numbers[i] : numbers[i - 1];
-    }
-    int width = Memory.widthOf(code + (spare ? 1L : 0));
-    header.number(base + 1L).number(at).number(count).number(shift).number(width);
+    int width = Memory.widthOf(windows.encode(numbers, size, out) + (spare ? 1L : 0));
+    header
+        .number(windows.base + 1L)
+        .number(at)
+        .number(windows.count)
+        .number(windows.shift)
+        .number(width);
     return width;
-  }
-
-  private static int bestShift(Rows sorted, int rows, int spare) {
-    if (sorted.size == 0) {
-      return 0;
-    }
-    long base = sorted.pairs[0];
-    long last = sorted.pairs[sorted.size - 1] - base;
-    // By the highest bit in which neighbours differ. Windows narrower than that part them.
-    int[] partings = new int[Integer.SIZE + 1];
-    for (int i = 1; i < sorted.size; i++) {
-      partings[Memory.widthOf((sorted.pairs[i] - base) ^ (sorted.pairs[i - 1] - base))]++;
-    }
-    int best = Integer.SIZE - 1;
-    long leastBits = bitsFor(rows, last + spare);
-    leastBits -= leastBits / LEAST_SAVING;
-    long windows = 1;
-    for (int shift = Integer.SIZE - 2; shift >= 0; shift--) {
-      windows += partings[shift + 1];
-      long greatest = (windows - 1) << shift | (last & ((1L << shift) - 1));
-      long bits = bitsFor(rows, greatest + spare) + windows * WINDOW_BITS;
-      if (bits < leastBits) {
-        leastBits = bits;
-        best = shift;
-      }
-    }
-    return best;
-  }
-
-  /** Two codes must fit one field. A plain dictionary's always do. */
-  private static long bitsFor(int rows, long greatest) {
-    int width = Memory.widthOf(greatest);
-    return width > Memory.MAX_WIDTH / 2 ? Long.MAX_VALUE / 2 : (long) rows * width;
   }
 }

@@ -55,39 +55,53 @@ record RowSources(Codebook codes, long sets, long stores, int @Nullable [] all, 
 
   /** Gathers the members of one chunk. */
   static final class Writer {
+    private static final int NOTED = 64;
+    private static final int RECENT_BITS = 8;
+
     private final Sources sources;
     private final Map<IntBuffer, Integer> sets = new LinkedHashMap<>();
     private final Set<Integer> some = new TreeSet<>();
     private final List<Integer> staged = new ArrayList<>();
 
     /** Sources that have been noted, by their low bits. */
-    private final int[] noted = new int[64];
+    private final int[] noted = new int[NOTED];
 
     private long stores;
     private int setInts;
-    private int[] lastSet = {};
-    private int lastMember;
+
+    // Sets as they were given, and their members, by a hash.
+    private final int[] @Nullable [] recentSets = new int[1 << RECENT_BITS][];
+    private final int[] recentMembers = new int[1 << RECENT_BITS];
 
     Writer(Sources sources) {
       this.sources = sources;
       Arrays.fill(noted, Sources.NONE);
     }
 
-    /** The member for some sources, which may repeat. */
-    int of(int[] tags, int from, int to) {
-      if (to - from == 1) {
-        return note(tags[from]);
+    /** The member for one source. */
+    int of(int source) {
+      return noted[source & (NOTED - 1)] == source ? source : note(source);
+    }
+
+    /** The member for the first so many sources, which may repeat. */
+    int of(int[] tags, int count) {
+      int hash = 0;
+      for (int i = 0; i < count; i++) {
+        hash = (hash + tags[i] + 1) * 0x9E3779B1;
       }
-      if (!Arrays.equals(lastSet, 0, lastSet.length, tags, from, to)) {
-        lastSet = Arrays.copyOfRange(tags, from, to);
-        lastMember = ofSet(lastSet);
+      int place = hash >>> (Integer.SIZE - RECENT_BITS);
+      int[] recent = recentSets[place];
+      if (recent == null || !Arrays.equals(recent, 0, recent.length, tags, 0, count)) {
+        int[] own = Arrays.copyOf(tags, count);
+        recentSets[place] = own;
+        recentMembers[place] = ofSet(own);
       }
-      return lastMember;
+      return recentMembers[place];
     }
 
     private int ofSet(int[] tags) {
       long[] byGraph = new long[tags.length];
-      Arrays.setAll(byGraph, i -> Pairs.of(sources.graph(tags[i]), note(tags[i])));
+      Arrays.setAll(byGraph, i -> Pairs.of(sources.graph(tags[i]), of(tags[i])));
       Arrays.sort(byGraph);
       IntBuffer set = IntBuffer.allocate(tags.length);
       for (int i = 0; i < tags.length; i++) {
@@ -109,16 +123,14 @@ record RowSources(Codebook codes, long sets, long stores, int @Nullable [] all, 
     }
 
     private int note(int source) {
-      if (noted[source % noted.length] != source) {
-        noted[source % noted.length] = source;
-        stores |= 1L << sources.store(source);
-        if (some.size() <= MOST_LISTED) {
-          some.add(source);
-        }
-        if (sources.load(source) != null
-            && staged.stream().noneMatch(other -> isStagedWith(other, source))) {
-          staged.add(source);
-        }
+      noted[source & (NOTED - 1)] = source;
+      stores |= 1L << sources.store(source);
+      if (some.size() <= MOST_LISTED) {
+        some.add(source);
+      }
+      if (sources.load(source) != null
+          && staged.stream().noneMatch(other -> isStagedWith(other, source))) {
+        staged.add(source);
       }
       return source;
     }
@@ -129,7 +141,7 @@ record RowSources(Codebook codes, long sets, long stores, int @Nullable [] all, 
     }
 
     /** Replaces members with their codes, and returns the width of those. */
-    int write(int[] members, int size, Rows scratch, BitBuffer out, Encoder header) {
+    int write(int[] members, int size, CodeWindows windows, BitBuffer out, Encoder header) {
       header.number(out.align(Integer.BYTES)).fixed(stores);
       for (IntBuffer set : sets.keySet()) {
         out.addInt(set.limit());
@@ -137,7 +149,7 @@ record RowSources(Codebook codes, long sets, long stores, int @Nullable [] all, 
       }
       header.ints(some.stream().mapToInt(Integer::intValue).toArray());
       header.ints(staged.stream().mapToInt(Integer::intValue).toArray());
-      return Codebook.write(members, size, false, scratch, out, header);
+      return Codebook.write(members, size, false, windows, out, header);
     }
   }
 }

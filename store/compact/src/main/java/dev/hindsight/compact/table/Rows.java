@@ -1,5 +1,7 @@
 package dev.hindsight.compact.table;
 
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import java.util.Arrays;
 
 /** A growing list of pairs, each with a number such as its source. For one thread. */
@@ -28,6 +30,36 @@ public final class Rows {
     }
     pairs[size] = pair;
     tags[size++] = tag;
+  }
+
+  public void addAll(long[] morePairs, int[] moreTags, int from, int to) {
+    int end = size + to - from;
+    if (end > pairs.length) {
+      pairs = Arrays.copyOf(pairs, Math.max(end, size + size / 2));
+      tags = Arrays.copyOf(tags, pairs.length);
+    }
+    System.arraycopy(morePairs, from, pairs, size, to - from);
+    System.arraycopy(moreTags, from, tags, size, to - from);
+    size = end;
+  }
+
+  public void addAll(Rows more) {
+    addAll(more.pairs, more.tags, 0, more.size);
+  }
+
+  public void encode(Encoder out) {
+    out.number(size);
+    for (int at = 0; at < size; at++) {
+      out.number(pairs[at]).number(tags[at]);
+    }
+  }
+
+  public static Rows decode(Decoder in) {
+    Rows rows = new Rows();
+    for (int left = in.count(); left > 0; left--) {
+      rows.add(in.number(), in.natural());
+    }
+    return rows;
   }
 
   /** Sorts by pair, with a radix sort that passes over the bits in which all agree. */

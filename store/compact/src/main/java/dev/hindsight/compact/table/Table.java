@@ -1,5 +1,9 @@
 package dev.hindsight.compact.table;
 
+import dev.hindsight.compact.memory.Allocator;
+import dev.hindsight.compact.memory.Blob;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -17,6 +21,25 @@ public final class Table {
 
   /** Neighbouring chunks, each with its fence. */
   public record Span(long[] fences, Chunk[] chunks) {
+    /** Writes new chunks for another node, and frees them. */
+    public void moveTo(Encoder out, Allocator allocator) {
+      out.number(chunks.length);
+      for (int at = 0; at < chunks.length; at++) {
+        chunks[at].blob.encode(out.number(fences[at]));
+        allocator.free(chunks[at].blob);
+      }
+    }
+
+    public static Span decode(Decoder in, Allocator allocator) {
+      long[] fences = new long[in.count()];
+      Chunk[] chunks = new Chunk[fences.length];
+      for (int at = 0; at < chunks.length; at++) {
+        fences[at] = in.number();
+        chunks[at] = new Chunk(Blob.decode(in, allocator));
+      }
+      return new Span(fences, chunks);
+    }
+
     /** A whole table, from neighbouring spans of new chunks. Some may have no rows. */
     public static Span joined(Collection<Span> spans) {
       List<Span> filled = spans.stream().filter(span -> span.chunks[0].rows > 0).toList();

@@ -201,7 +201,7 @@ public final class Tables {
     return true;
   }
 
-  public ChunkWriter writer(long fence, long floor, int usualRows) {
+  private ChunkWriter writer(long fence, long floor, int usualRows) {
     return new ChunkWriter(fence, floor, usualRows, sources, allocator, new ChunkWriter.Buffers());
   }
 

@@ -57,7 +57,7 @@ final class MixedPiece extends Piece {
   int find(byte[] array, int offset, int length, Slice scratch) {
     int own = regular.find(array, offset, length, scratch);
     if (own >= 0) {
-      return own + TermMerge.firstWhere(0, exceptions.count, i -> places.get(i) - i > own);
+      return own + TermSearches.firstWhere(0, exceptions.count, i -> places.get(i) - i > own);
     }
     int exception = exceptions.find(array, offset, length, scratch);
     return exception < 0 ? -1 : (int) places.get(exception);
@@ -70,8 +70,15 @@ final class MixedPiece extends Piece {
 
   /** The places of the terms that are longer than nearly all, counted from {@code from}. */
   static int[] exceptionsIn(TermBuffer terms, int from, int to) {
-    int[] lengths = IntStream.range(from, to).map(terms::length).sorted().toArray();
-    int usual = lengths[lengths.length - 1 - lengths.length / LEAST_TERMS_PER_EXCEPTION];
+    int[] ofLength = new int[NumberPiece.MOST_LENGTH + 1];
+    for (int term = from; term < to; term++) {
+      ofLength[terms.length(term)]++;
+    }
+    int length = NumberPiece.MOST_LENGTH;
+    for (int left = (to - from) / LEAST_TERMS_PER_EXCEPTION; left >= ofLength[length]; length--) {
+      left -= ofLength[length];
+    }
+    int usual = length;
     return IntStream.range(0, to - from)
         .filter(place -> terms.length(from + place) > usual)
         .toArray();

@@ -10,7 +10,6 @@ import dev.hindsight.core.TermSpelling;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +22,7 @@ final class NumberPiece extends Piece {
   /** Fewer are not worth a piece. */
   static final int LEAST_TERMS = 128;
 
-  private static final int MOST_LENGTH = 255;
+  static final int MOST_LENGTH = 255;
   private static final int MOST_TAIL = 40;
 
   /** In an alphabet: the term has ended. No text in UTF-8 has this byte. */
@@ -155,6 +154,9 @@ final class NumberPiece extends Piece {
 
     private final int[] radixes = new int[MOST_LENGTH + 1];
 
+    /** By place and letter, its digit. A place that does not vary has no weight. */
+    private final byte[] values = new byte[(MOST_LENGTH + 1) << Byte.SIZE];
+
     /** The end of the terms from one on that can be a piece. */
     int reach(TermBuffer terms, int from) {
       int common = terms.length(from);
@@ -166,7 +168,7 @@ final class NumberPiece extends Piece {
       double numbersNeeded = 1;
       int end = from + 1;
       for (; end < terms.count && terms.length(end) <= MOST_LENGTH; end++) {
-        int shared = terms.shared(end - 1, end);
+        int shared = terms.sharedWithPrevious(end);
         // Another namespace might fit too, but would be spelt more slowly.
         if (shared < common
             && (end - from < LEAST_TERMS
@@ -205,23 +207,49 @@ final class NumberPiece extends Piece {
       }
       byte[] template = terms.prefix(longest, terms.length(longest));
       begin(terms, from, template.length);
-      int common = terms.shared(from, to - 1);
       for (int term = from + 1; term < to; term++) {
-        for (int place = common; place < template.length; place++) {
+        for (int place = terms.sharedWithPrevious(term); place < template.length; place++) {
           note(place, letter(terms, term, place));
         }
       }
       byte[] digits = digits(template.length);
-      IntToLongFunction numbers =
-          index ->
-              numberOf(digits, terms.bytes, terms.start(from + index), terms.length(from + index));
-      long first = numbers.applyAsLong(0);
-      boolean hasGaps = numbers.applyAsLong(to - from - 1) - first != to - from - 1;
+      long[] numbers = numbersOf(terms, from, to, digits, template.length);
+      long first = numbers[0];
+      boolean hasGaps = numbers[to - from - 1] - first != to - from - 1;
       header.number(Kind.NUMBER.ordinal()).number(to - from).bytes(template).bytes(digits);
       header.number(first).bool(hasGaps);
       if (hasGaps) {
-        PackedSequence.write(numbers, to - from, out, header);
+        PackedSequence.write(index -> numbers[index], to - from, out, header);
       }
+    }
+
+    /** A term's number is its predecessor's up to the place where they differ. */
+    private long[] numbersOf(TermBuffer terms, int from, int to, byte[] digits, int length) {
+      long[] weights = new long[length];
+      long weight = 1;
+      for (int at = 0; at < digits.length; ) {
+        int place = Byte.toUnsignedInt(digits[at]);
+        int radix = Byte.toUnsignedInt(digits[at + 1]);
+        for (int digit = 0; digit < radix; digit++) {
+          values[place << Byte.SIZE | Byte.toUnsignedInt(digits[at + 2 + digit])] = (byte) digit;
+        }
+        weights[place] = weight;
+        weight *= radix;
+        at += 2 + radix;
+      }
+      long[] sums = new long[length + 1];
+      long[] numbers = new long[to - from];
+      for (int term = from; term < to; term++) {
+        int place = term == from ? 0 : terms.sharedWithPrevious(term);
+        long sum = sums[place];
+        while (place < length) {
+          int letter = Byte.toUnsignedInt(letter(terms, term, place));
+          sum += weights[place] * Byte.toUnsignedInt(values[place << Byte.SIZE | letter]);
+          sums[++place] = sum;
+        }
+        numbers[term - from] = sum;
+      }
+      return numbers;
     }
 
     private byte[] digits(int length) {

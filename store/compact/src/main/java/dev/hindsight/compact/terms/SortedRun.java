@@ -196,7 +196,12 @@ public final class SortedRun {
     }
 
     void add(Slice term) {
-      terms.add(term);
+      add(term, terms.sharedWithLast(term));
+    }
+
+    /** Adds a term that shares so much with the one before it. */
+    void add(Slice term, int shared) {
+      terms.add(term, shared);
       if (terms.isFull()) {
         flush();
       }

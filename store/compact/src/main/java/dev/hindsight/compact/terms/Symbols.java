@@ -152,19 +152,27 @@ public final class Symbols {
 
   /** A trie of the symbols, for encoding. Any thread may use it. */
   final class Matcher {
-    /** Hashed edges: {@code parent << 40 | byte << 32 | child << 12 | its code or 0}. */
+    /**
+     * Edges: {@code parent << 40 | byte << 32 | child << 12 | its code or 0}. Each is hashed by the
+     * text that leads to its child, so that a walk's reads do not wait for each other.
+     */
     private final long[] edges;
+
+    private final int shift;
 
     private Matcher() {
       int codes = table.length / ENTRY_BYTES;
       int bytes = IntStream.range(SINGLES, codes).map(Symbols.this::length).sum();
       edges = new long[4 * Integer.highestOneBit(bytes + 1)];
+      shift = Integer.numberOfLeadingZeros(edges.length - 1);
       int nodes = SINGLES;
       for (int code = SINGLES; code < codes; code++) {
         int node = Byte.toUnsignedInt(table[code * ENTRY_BYTES]);
+        int hash = hash(0, table[code * ENTRY_BYTES]);
         for (int i = 1; i < length(code); i++) {
           int label = label(node, table[code * ENTRY_BYTES + i]);
-          int place = placeOf(label);
+          hash = hash(hash, table[code * ENTRY_BYTES + i]);
+          int place = placeOf(label, hash);
           if (edges[place] == 0) {
             edges[place] = (long) label << Integer.SIZE | (long) nodes++ << MOST_CODE_BITS;
           }
@@ -182,13 +190,15 @@ public final class Symbols {
     int longest(byte[] text, int from, int end) {
       int node = Byte.toUnsignedInt(text[from]);
       int best = node;
+      int hash = hash(0, text[from]);
       for (int at = from + 1; at < end; at++) {
-        long edge = edges[placeOf(label(node, text[at]))];
+        hash = hash(hash, text[at]);
+        long edge = edges[placeOf(label(node, text[at]), hash)];
         if (edge == 0) {
           break;
         }
         int code = (int) edge & ((1 << MOST_CODE_BITS) - 1);
-        best = code == 0 ? best : code;
+        best = code | (best & ((code - 1) >> 31));
         node = (int) edge >>> MOST_CODE_BITS;
       }
       return best;
@@ -198,9 +208,13 @@ public final class Symbols {
       return node << Byte.SIZE | Byte.toUnsignedInt(next);
     }
 
-    private int placeOf(int label) {
+    private static int hash(int before, byte next) {
+      return (before + Byte.toUnsignedInt(next) + 1) * 0x9E3779B1;
+    }
+
+    private int placeOf(int label, int hash) {
       int mask = edges.length - 1;
-      int place = ((label * 0x9E3779B1) >>> 14) & mask;
+      int place = hash >>> shift;
       while (edges[place] != 0 && (int) (edges[place] >>> Integer.SIZE) != label) {
         place = (place + 1) & mask;
       }

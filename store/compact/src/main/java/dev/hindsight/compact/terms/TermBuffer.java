@@ -11,8 +11,25 @@ final class TermBuffer {
   byte[] bytes = new byte[256];
   int count;
   private int[] starts = new int[16];
+  private int[] sharedLengths = new int[16];
 
   void add(Slice term) {
+    add(term, sharedWithLast(term));
+  }
+
+  /** The length of the prefix that a term shares with the last one here, if there is any. */
+  int sharedWithLast(Slice term) {
+    if (count == 0) {
+      return 0;
+    }
+    int differs =
+        Arrays.mismatch(
+            bytes, starts[count - 1], starts[count], term.array(), term.offset(), term.end());
+    return differs < 0 ? term.length() : differs;
+  }
+
+  /** Adds a term that shares so much with the one before it. */
+  void add(Slice term, int shared) {
     int end = starts[count] + term.length();
     if (end > bytes.length) {
       bytes =
@@ -20,7 +37,9 @@ final class TermBuffer {
     }
     if (count + 2 > starts.length) {
       starts = Arrays.copyOf(starts, 2 * starts.length);
+      sharedLengths = Arrays.copyOf(sharedLengths, starts.length);
     }
+    sharedLengths[count] = shared;
     System.arraycopy(term.array(), term.offset(), bytes, starts[count], term.length());
     starts[++count] = end;
   }
@@ -35,6 +54,10 @@ final class TermBuffer {
 
   int length(int term) {
     return starts[term + 1] - starts[term];
+  }
+
+  int sharedWithPrevious(int term) {
+    return sharedLengths[term];
   }
 
   /** The length of the prefix that two terms share. */

@@ -167,7 +167,8 @@ final class TextPiece extends Piece {
       int codeCount = 0;
       int anyShared = 0;
       for (int i = 0; i < size; i++) {
-        shared[i] = i == 0 ? 0 : Math.min(MOST_SHARED, terms.shared(first, first + i) - common);
+        int most = i <= 1 ? MOST_SHARED : shared[i - 1];
+        shared[i] = i == 0 ? 0 : Math.min(most, terms.sharedWithPrevious(first + i) - common);
         anyShared |= shared[i];
         int end = terms.start(first + i + 1);
         for (int at = terms.start(first + i) + common + shared[i]; at < end; codeCount++) {
