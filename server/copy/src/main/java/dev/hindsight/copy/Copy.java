@@ -53,6 +53,10 @@ final class Copy {
       ShardChange.of(List.of(ShardChange.EVERY_GRAPH), List.of(), List.of());
 
   final Path folder;
+
+  /** Whether it was begun only to follow loads, so that most of its ids will be out of order. */
+  volatile boolean isDraft;
+
   final CopyProfile profile;
   final StagedLoads loads = new StagedLoads(this);
   final CopyFiles files = new CopyFiles(this);

@@ -9,6 +9,7 @@ import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.Part;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.compact.table.Load;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
@@ -40,27 +40,6 @@ final class CopyBuilder {
   /** Adding a store later costs more, so a failure is first tried again. */
   private static final int ATTEMPTS = 3;
 
-  /** Besides those that keep the cores busy, since a thread waits for what it reads. */
-  private static final int WAITING_THREADS = 2;
-
-  /**
-   * A copy is what ends an overload, so a build that is crowded out may take so many times its
-   * threads.
-   */
-  private static final int MOST_REINFORCEMENT = 4;
-
-  /** Work beside a copy in service leaves most of the cores to queries. */
-  private static final int CORES_PER_BACKGROUND_THREAD = 3;
-
-  /** Four times what one takes. */
-  private static final long HEAP_BYTES_PER_THREAD = 80 << 20;
-
-  private static final long CACHE_BYTES_PER_THREAD = 4 << 20;
-  private static final long LEAST_CACHE_BYTES = 32 << 20;
-
-  /** A large copy comes from many shards, and each thread reads ahead in all of them at once. */
-  private static final int BYTES_PER_CACHED = 32;
-
   /** A build takes up to a fifth more than its result. */
   static final double BUILDING_OVERHEAD = 1.2;
 
@@ -73,6 +52,7 @@ final class CopyBuilder {
   private final CopyMemoryPool pool;
   private final Executor threads;
   private final ReentrantLock staging = new ReentrantLock(true);
+  private volatile boolean merging;
 
   CopyBuilder(
       Copy copy, Network network, LedgerClient ledger, CopyMemoryPool pool, Executor threads) {
@@ -87,8 +67,10 @@ final class CopyBuilder {
    * Takes it from another holder if one has it or will, and else from the replicas.
    *
    * @param urgent false if nothing waits for it
+   * @param shares whether the other holders are asked to take part in a build
    */
-  void build(PeerCopies peers, List<String> holders, long expectedBytes, boolean urgent) {
+  void build(
+      PeerCopies peers, List<String> holders, long expectedBytes, boolean urgent, boolean shares) {
 
     LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
     Position borrowed = peers.borrow(holders, expectedBytes, this::makeRoom);
@@ -97,13 +79,17 @@ final class CopyBuilder {
       try {
         copy.checkOpen();
         pool.makeFor(copy, (long) (BUILDING_OVERHEAD * expectedBytes));
-        merge(urgent, expectedBytes);
+        merge(urgent, expectedBytes, shares ? othersAmong(holders) : List.of());
       } finally {
         copy.profile.merging().unlock();
       }
     } else {
       resumeFrom(borrowed);
     }
+  }
+
+  private List<String> othersAmong(List<String> holders) {
+    return holders.stream().filter(name -> !name.equals(network.self())).toList();
   }
 
   /** Takes it from the folder that an earlier process left. */
@@ -139,44 +125,44 @@ final class CopyBuilder {
     return BitSet.valueOf(new long[] {copy.lagging()}).stream().boxed().toList();
   }
 
-  private static int threadCount(boolean urgent) {
-    int cores = Runtime.getRuntime().availableProcessors();
-    return affordable(urgent ? cores + WAITING_THREADS : 1 + cores / CORES_PER_BACKGROUND_THREAD);
-  }
-
-  private static int affordable(int threadCount) {
-    return Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_THREAD, 1, threadCount);
-  }
-
-  private BorrowedSegments borrowing(int threadCount, long copyBytes) {
-    long cacheBytes =
-        Math.max(
-            LEAST_CACHE_BYTES + threadCount * CACHE_BYTES_PER_THREAD, copyBytes / BYTES_PER_CACHED);
-    return new BorrowedSegments(network, cacheBytes, copy::checkOpen);
+  /** Whether it is building the tables from the replicas. */
+  boolean isMerging() {
+    return merging;
   }
 
   /** Builds the tables from all stores that answer. The others are left lagging. */
-  private void merge(boolean urgent, long expectedBytes) {
-    int threadCount = threadCount(urgent);
-    int spare = urgent ? affordable(MOST_REINFORCEMENT * threadCount) - threadCount : 0;
-    try (BorrowedSegments segments = borrowing(threadCount, expectedBytes)) {
+  private void merge(boolean urgent, long expectedBytes, List<String> helping) {
+    merging = true;
+    try (BorrowedSegments segments =
+        new BorrowedSegments(network, BuildThreads.ofBuild(), expectedBytes, copy::checkOpen)) {
       List<Lent> answered =
           all(lagging(), store -> insist(segments, store)).stream()
               .flatMap(Optional::stream)
               .toList();
       List<Part> parts = answered.stream().flatMap(store -> store.parts.stream()).toList();
-      copy.open(
-          CompactStore.build(
-              parts,
-              new Workers(threadCount, spare, copy::checkOpen),
-              copy.heard().level() >= Release.SECOND_LEVEL,
-              (copyBytes, workingBytes) ->
-                  requireRoom(copyBytes, workingBytes + segments.workingBytes())));
-      requireRoom(copy.bytes(), 0);
-      LOG.info("{} MiB were read of {} segments", segments.fetchedBytes() >> 20, parts.size());
+      Encoder invitation =
+          BuildHelpService.invitation(
+              copy.scope(), expectedBytes, parts.stream().map(segments::originOf).toList());
+      try (BuildHelpers helpers = new BuildHelpers(network, helping, invitation, copy::checkOpen)) {
+        copy.open(
+            CompactStore.build(
+                parts,
+                BuildThreads.workers(urgent, helpers.willing(), copy::checkOpen),
+                copy.heard().level() >= Release.SECOND_LEVEL,
+                (copyBytes, workingBytes) ->
+                    requireRoom(copyBytes, workingBytes + segments.workingBytes())));
+        requireRoom(copy.bytes(), 0);
+        LOG.info(
+            "{} MiB were read of {} segments, and other gateways answered {} requests",
+            segments.fetchedBytes() >> 20,
+            parts.size(),
+            helpers.answers());
+      }
       answered.forEach(each -> copy.reached(each.store, each.position));
     } catch (NoRoom _) {
       throw outOfRoom(copy.scope());
+    } finally {
+      merging = false;
     }
   }
 
@@ -212,14 +198,8 @@ final class CopyBuilder {
         });
   }
 
-  /** Runs them side by side. It waits for all, even if some fail. */
   private <T, R> List<R> all(List<T> items, Function<T, R> work) {
-    List<CompletableFuture<R>> started =
-        items.stream()
-            .map(it -> CompletableFuture.supplyAsync(() -> work.apply(it), threads))
-            .toList();
-    Fiber.await(CompletableFuture.allOf(started.toArray(CompletableFuture[]::new)));
-    return started.stream().map(CompletableFuture::resultNow).toList();
+    return BlockingWork.all(threads, items, work);
   }
 
   private Optional<Lent> insist(BorrowedSegments segments, int store) {
@@ -343,8 +323,9 @@ final class CopyBuilder {
 
   /** One at a time, since each takes threads and memory. A silent store holds up no other. */
   private Load stage(Function<BorrowedSegments, List<Part>> borrower) {
-    int threadCount = threadCount(false);
-    try (BorrowedSegments segments = borrowing(threadCount, 0)) {
+    int threadCount = BuildThreads.inBackground();
+    try (BorrowedSegments segments =
+        new BorrowedSegments(network, threadCount, 0, copy::checkOpen)) {
       List<Part> parts = borrower.apply(segments);
       staging.lock();
       try {

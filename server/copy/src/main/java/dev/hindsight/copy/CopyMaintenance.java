@@ -8,6 +8,7 @@ import dev.hindsight.compact.CompactStore;
 import dev.hindsight.copy.HeldCopies.Kept;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Time;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
@@ -22,13 +23,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Starts the builds, catching up and saving that a gateway's copies need. Nothing is built or
- * fetched unless queries are coming.
+ * fetched unless queries are coming, or a large load has.
  */
 final class CopyMaintenance implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CopyMaintenance.class);
@@ -46,6 +48,9 @@ final class CopyMaintenance implements AutoCloseable {
 
   private static final long LEAST_WORN_BYTES = 4 << 20;
 
+  /** A copy that was begun amid its first loads is rebuilt unless they added next to nothing. */
+  private static final int BYTES_PER_BYTE_ADDED_TO_DRAFT = 64;
+
   private static final long CATCH_UP_MILLIS = 2_000;
 
   private static final int MOST_HANDOVERS = 100;
@@ -53,6 +58,9 @@ final class CopyMaintenance implements AutoCloseable {
 
   /** When the next rest is this long, building anew has not helped several times in a row. */
   private static final long FUTILE_REST_SECONDS = 8;
+
+  /** See {@link ServingCopies#anticipate}. */
+  private record Outlook(long leastTriples, BooleanSupplier loadingHere, LoadWatch loads) {}
 
   /** One of the ways in which a copy gets its base. */
   private interface Founding {
@@ -70,13 +78,16 @@ final class CopyMaintenance implements AutoCloseable {
   private final Executor threads;
   private final CopyIndexes indexes;
   final CopyLender copyLender = new CopyLender();
+  final BuildHelpService help;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("copies").factory());
 
   private volatile String reason = "no query has come yet";
   private volatile boolean asked;
+  private volatile boolean queried;
   private volatile boolean wanted;
+  private volatile @Nullable Outlook outlook;
   private volatile boolean lastBuildFailed;
 
   /** The scope that the copy in service is moving to, if any. */
@@ -95,6 +106,7 @@ final class CopyMaintenance implements AutoCloseable {
 
   private long restSeconds;
   private CopyScope tried = CopyScope.NOTHING;
+  private LoadWatch.Phase phase = LoadWatch.Phase.NOTHING;
   private boolean begun;
   private long ticks;
 
@@ -117,6 +129,7 @@ final class CopyMaintenance implements AutoCloseable {
     this.threads = threads;
     replicas = new ReplicaClient(network);
     indexes = new CopyIndexes(held, threads);
+    help = new BuildHelpService(network, held, threads);
   }
 
   void start() {
@@ -130,7 +143,16 @@ final class CopyMaintenance implements AutoCloseable {
     }
   }
 
+  void anticipate(long leastTriples, int gateways, BooleanSupplier loadingHere) {
+    outlook = new Outlook(leastTriples, loadingHere, new LoadWatch(gateways));
+  }
+
   /** Whether queries are coming. */
+  boolean isQueried() {
+    return queried;
+  }
+
+  /** Whether the copy is looked after, for queries or for a load. */
   boolean isWanted() {
     return wanted;
   }
@@ -177,12 +199,15 @@ final class CopyMaintenance implements AutoCloseable {
           reopen();
         }
       }
-      boolean woken = asked && !wanted;
       if (asked) {
         asked = false;
         askedNanos = Time.nanos();
       }
-      boolean active = Time.nanos() - askedNanos < WANTED_NANOS;
+      queried = Time.nanos() - askedNanos < WANTED_NANOS;
+      LoadWatch.Phase before = phase;
+      phase = loadPhase();
+      boolean active = queried || phase != LoadWatch.Phase.NOTHING;
+      boolean woken = active && (!wanted || phase != before);
       if (++ticks % TICKS_PER_REVIEW == 0 || woken) {
         Kept serving = held.current();
         Copy outlived = serving != null && serving.copy().hasDroppedTerms() ? serving.copy() : null;
@@ -201,6 +226,24 @@ final class CopyMaintenance implements AutoCloseable {
     } catch (IOException | RuntimeException failure) {
       LOG.warn("The serving copy was not looked after", failure);
     }
+  }
+
+  private LoadWatch.Phase loadPhase() {
+    Outlook known = outlook;
+    Catalog catalog = ledger.latest();
+    if (known == null || catalog == null) {
+      return LoadWatch.Phase.NOTHING;
+    }
+    return known.loads.at(
+        Time.nanos(),
+        held.sizes().triples(catalog),
+        isLarge(catalog),
+        known.loadingHere.getAsBoolean());
+  }
+
+  private boolean isLarge(Catalog catalog) {
+    Outlook known = outlook;
+    return known != null && held.sizes().triples(catalog) >= known.leastTriples;
   }
 
   private void reopen() throws IOException {
@@ -268,6 +311,7 @@ final class CopyMaintenance implements AutoCloseable {
 
   private void tidy() {
     copyLender.expire();
+    help.expire();
     Kept serving = held.current();
     if (serving == null) {
       return;
@@ -316,6 +360,9 @@ final class CopyMaintenance implements AutoCloseable {
   boolean isWorn(Copy copy) {
     long worn = copy.loads.curableWear();
     long bytes = copy.bytes();
+    if (copy.isDraft) {
+      return worn > bytes / BYTES_PER_BYTE_ADDED_TO_DRAFT;
+    }
     if (held.outOfRoom().equals(copy.scope())) {
       return worn > bytes / BYTES_PER_WORN_BYTE;
     }
@@ -348,7 +395,7 @@ final class CopyMaintenance implements AutoCloseable {
       buildAfterRest(catalog, share, share.reason(), true);
     } else if (!serving.copy().isSettledOn(share.scope())) {
       target = share.scope();
-    } else if (isWorn(serving.copy())) {
+    } else if (isWorn(serving.copy()) && (queried || phase != LoadWatch.Phase.FOLLOW)) {
       buildAfterRest(catalog, share, "the last was worn", false);
     } else {
       restSeconds = Time.nanos() - restUntilNanos > WANTED_NANOS ? 0 : restSeconds;
@@ -370,13 +417,18 @@ final class CopyMaintenance implements AutoCloseable {
     restUntilNanos = Time.nanos() + TimeUnit.SECONDS.toNanos(restSeconds);
     restSeconds = Math.clamp(2 * restSeconds, 1, MOST_REST_SECONDS);
     Kept kept = begin(share.scope(), folder.resolve(UUID.randomUUID().toString()));
+    boolean isDraft = !queried && phase == LoadWatch.Phase.FOLLOW;
+    kept.copy().isDraft = isDraft;
     long expectedBytes = held.sizes().bytes(catalog, share.scope());
     // A peer's copy has had the same writes, so it is no cure unless it was built since.
     Kept worn = urgent ? null : held.current();
     long mostWornBytes =
         worn == null ? Long.MAX_VALUE : requireNonNull(worn.copy().tables()).wornBytes() / 2;
     PeerCopies peers = new PeerCopies(network, copyLender, kept.copy(), mostWornBytes);
-    Founding founding = () -> kept.builder().build(peers, share.holders(), expectedBytes, urgent);
+    boolean shares = isLarge(catalog) && catalog.level() >= Release.THIRD_LEVEL;
+    Founding founding =
+        () ->
+            kept.builder().build(peers, share.holders(), expectedBytes, urgent && !isDraft, shares);
     threads.execute(() -> build(kept, founding, why));
   }
 
@@ -445,6 +497,7 @@ final class CopyMaintenance implements AutoCloseable {
   @Override
   public void close() {
     timer.close();
+    help.close();
     save();
   }
 }

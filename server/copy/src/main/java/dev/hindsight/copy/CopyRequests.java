@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
-/** Answers the other gateways, which borrow copies and tell of loads. */
+/** Answers the other gateways, which borrow copies, share builds and tell of loads. */
 final class CopyRequests implements Network.Handler {
   private final LedgerClient ledger;
   private final HeldCopies held;
@@ -46,6 +46,10 @@ final class CopyRequests implements Network.Handler {
           expect(ShardBatch.decode(in.bytes()))
               .handle((_, _) -> new byte[0])
               .completeOnTimeout(new byte[1], LoadNotices.POLL_MILLIS, TimeUnit.MILLISECONDS);
+      case BuildHelpService.JOIN -> maintenance.help.join(in);
+      case BuildHelpService.TASK -> maintenance.help.task(in);
+      case BuildHelpService.LEAVE ->
+          CompletableFuture.completedFuture(maintenance.help.leave(in.fixed()));
       default -> throw Decoder.malformed("unknown request about a copy");
     };
   }
@@ -83,7 +87,7 @@ final class CopyRequests implements Network.Handler {
   private CompletableFuture<?> expect(List<ShardBatch> load) {
     Kept current = held.current();
     if (current == null
-        || (!maintenance.isWanted()
+        || (!maintenance.isQueried()
             && (current.copy().lagging() != 0 || maintenance.isWorn(current.copy())))) {
       return CompletableFuture.completedFuture(null);
     }

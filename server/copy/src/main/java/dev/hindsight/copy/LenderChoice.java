@@ -40,6 +40,9 @@ final class LenderChoice {
 
   private static final long MOST_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(90);
 
+  /** A builder that is down is waited for only as long as a lost connection takes to return. */
+  private static final long DOWN_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private static final int ROUNDS_PER_SURVEY = 10;
   private static final int BUILDERS_ASKED = 3;
   private static final int OTHERS_ASKED = 3;
@@ -48,6 +51,11 @@ final class LenderChoice {
   interface Peers {
     /** After {@code YES} the copy is here. */
     Answer takeFrom(String node);
+
+    /** Whether a node that has just failed to answer is dead or paused, and not only busy. */
+    default boolean isDown(String node) {
+      return false;
+    }
 
     default long nanos() {
       return Time.nanos();
@@ -103,7 +111,8 @@ final class LenderChoice {
       if (answer == Answer.LATER || answer == Answer.BUSY) {
         promisedNanos = peers.nanos();
       } else if (answer == null) {
-        answer = peers.nanos() - promisedNanos < silenceNanos ? Answer.LATER : Answer.NO;
+        long waitNanos = Math.min(silenceNanos, peers.isDown(node) ? DOWN_NANOS : Long.MAX_VALUE);
+        answer = peers.nanos() - promisedNanos < waitNanos ? Answer.LATER : Answer.NO;
         best = better(best, answer);
         continue;
       }

@@ -4,16 +4,21 @@ import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.memory.Image;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a copy's tables from another gateway with the same scope. Methods block. */
 final class PeerCopies {
   private static final long ANSWER_MILLIS = 5_000;
+
+  /** A busy node answers late or not at all. One that has no process fails at once. */
+  private static final long QUICK_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Network network;
   private final CopyLender copyLender;
@@ -35,13 +40,22 @@ final class PeerCopies {
    * @param makeRoom hears how many bytes are about to come
    */
   @Nullable Position borrow(List<String> holders, long expectedBytes, LongConsumer makeRoom) {
-    new LenderChoice(
-            network.self(),
-            holders,
-            expectedBytes,
-            node -> takeFrom(node, makeRoom),
-            copy::checkOpen)
-        .borrow();
+    LenderChoice.Peers peers =
+        new LenderChoice.Peers() {
+          private long askedNanos;
+
+          @Override
+          public CopyLender.Answer takeFrom(String node) {
+            askedNanos = Time.nanos();
+            return PeerCopies.this.takeFrom(node, makeRoom);
+          }
+
+          @Override
+          public boolean isDown(String node) {
+            return Time.nanos() - askedNanos < QUICK_FAILURE_NANOS || network.isSilent(node);
+          }
+        };
+    new LenderChoice(network.self(), holders, expectedBytes, peers, copy::checkOpen).borrow();
     return reached;
   }
 

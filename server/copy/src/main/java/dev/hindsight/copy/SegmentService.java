@@ -51,17 +51,6 @@ public final class SegmentService implements AutoCloseable {
       return new Encoder().fixed(loan).list(segments, (out, each) -> each.encode(out)).toBytes();
     }
 
-    byte[] readRequest(int segment, boolean deletedRows, long offset, int length) {
-      return new Encoder()
-          .number(READ)
-          .fixed(loan)
-          .number(segment)
-          .bool(deletedRows)
-          .number(offset)
-          .number(length)
-          .toBytes();
-    }
-
     byte[] renewRequest() {
       return new Encoder().number(RENEW).fixed(loan).toBytes();
     }
@@ -99,6 +88,18 @@ public final class SegmentService implements AutoCloseable {
     Encoder out = new Encoder().number(LEND_SHARD).number(shard.id());
     out.number(catalog.timeline().name()).number(catalog.version());
     return out.number(catalog.lastCommit(shard.id())).toBytes();
+  }
+
+  /** Asks for some bytes of a lent segment. */
+  static byte[] readRequest(long loan, int segment, boolean deletedRows, long offset, int length) {
+    return new Encoder()
+        .number(READ)
+        .fixed(loan)
+        .number(segment)
+        .bool(deletedRows)
+        .number(offset)
+        .number(length)
+        .toBytes();
   }
 
   /** Asks for a shard's files of a load. */

@@ -13,6 +13,7 @@ import dev.hindsight.writer.CopyHolders;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
   private final HeldCopies held;
   private final CopyMaintenance maintenance;
   private final LoadNotices notices;
+  private final int gatewayCount;
 
   private ServingCopies(
       Network network,
@@ -53,6 +55,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     maintenance =
         new CopyMaintenance(
             network, ledger, settings, CopyProfile.ofGateway(), placement, folder, held, threads);
+    gatewayCount = gateways.size();
     notices = new LoadNotices(network, gateways, settings);
   }
 
@@ -90,6 +93,21 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
   /** Whether queries have come lately. */
   boolean isWanted() {
     return maintenance.isWanted();
+  }
+
+  /**
+   * Says from what size the cluster is more than a trial. From then on the copy follows loads
+   * although no query comes, and its builds are shared with the other gateways.
+   *
+   * @param loadingHere whether a load is passing through this gateway
+   */
+  public void anticipate(long leastTriples, BooleanSupplier loadingHere) {
+    maintenance.anticipate(leastTriples, gatewayCount, loadingHere);
+  }
+
+  /** How many requests of other gateways' builds it has worked on. */
+  public long sharedTasks() {
+    return maintenance.help.tasks();
   }
 
   /** Has a copy built, as a query would. */

@@ -22,11 +22,17 @@ class LenderChoiceTest implements LenderChoice.Peers {
   private final List<String> asked = new ArrayList<>();
   private Function<String, Answer> answers = _ -> Answer.LATER;
   private long nanos;
+  private boolean down;
 
   @Override
   public Answer takeFrom(String node) {
     asked.add(node);
     return answers.apply(node);
+  }
+
+  @Override
+  public boolean isDown(String node) {
+    return down;
   }
 
   @Override
@@ -79,6 +85,20 @@ class LenderChoiceTest implements LenderChoice.Peers {
     for (String self : List.of("g0", "g1", "g7")) {
       assertTrue(borrowAs(self));
     }
+  }
+
+  @Test
+  void aBuilderThatDiesIsGivenUpWithinSeconds() throws IOException {
+    answers =
+        node -> {
+          if (node.equals("g0") && seconds() >= 30) {
+            throw new HindsightException(ErrorCode.NODE_UNREACHABLE, "refused");
+          }
+          return Answer.LATER;
+        };
+    down = true;
+    assertFalse(borrowAs("g1"));
+    assertEquals(32, (double) seconds(), 1);
   }
 
   @Test

@@ -46,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -148,6 +149,49 @@ class ServingCopiesTest {
     cluster.refuseSegments("a", "b");
 
     assertExact(cluster.holder("second", CopyCluster.SETTINGS).awaitCovered(P, A | B));
+  }
+
+  @Test
+  void loadsHaveACopyBuiltWithNoQueryAndRebuiltOnceTheyEnd() {
+    CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
+    AtomicBoolean loading = new AtomicBoolean(true);
+    first.copies.anticipate(LOADED / 2, loading::get);
+    while (first.copies.status().builds() == 0) {
+      write(first, List.of(), List.of(), unique(P));
+      Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(500));
+    }
+    write(first, List.of(), List.of(), unique(P));
+    assertEquals(1, first.copies.status().builds());
+    loading.set(false);
+    while (first.copies.status().builds() == 1) {
+      CopyCluster.pause();
+    }
+    assertExact(first.awaitCovered(P, A | B));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, Integer.MAX_VALUE})
+  void holdersShareABuildWhichOutlastsAHelperThatFails(int tasksBeforeFailing) {
+    AtomicInteger asked = new AtomicInteger();
+    LocalNetworks.Filter failing =
+        (_, service, request) -> {
+          if (service == Service.COPY
+              && new Decoder(request).natural() == BuildHelpService.TASK
+              && asked.getAndIncrement() >= tasksBeforeFailing) {
+            throw new HindsightException(ErrorCode.NODE_UNREACHABLE, "it has died");
+          }
+          return true;
+        };
+    cluster.toPeers = network -> LocalNetworks.filtered(network, failing);
+    CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
+    CopyCluster.Holder second = cluster.holder("second", CopyCluster.SETTINGS);
+    write(first, List.of(), List.of(), draw(LOADED));
+    write(first, List.of(), List.copyOf(model).subList(0, 50), draw(50));
+    first.copies.anticipate(0, () -> false);
+
+    assertExact(first.awaitCovered(P, A | B));
+    assertExact(second.awaitCovered(P, A | B));
+    assertEquals(Math.min(asked.get(), tasksBeforeFailing), second.copies.sharedTasks());
   }
 
   @Test

@@ -80,6 +80,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -111,6 +112,7 @@ public final class Gateway implements AutoCloseable {
               .factory());
 
   private final RunningCalls running = new RunningCalls();
+  private final AtomicLong replayed = new AtomicLong();
   private final LedgerClient ledger;
   private final Admission admission;
   private final ServingCopies copies;
@@ -263,6 +265,8 @@ public final class Gateway implements AutoCloseable {
               all.put("hindsight_copy_limit_bytes", settings.copies().limitBytes());
               all.put("hindsight_copy_bytes", copies.status().bytes());
               all.put("hindsight_copy_builds_total", copies.status().builds());
+              all.put("hindsight_copy_shared_tasks_total", copies.sharedTasks());
+              all.put("hindsight_warmup_replays_total", replayed.get());
               all.put("hindsight_copy_lagging_stores", Long.bitCount(copies.status().lagging()));
               all.putAll(copies.textIndexes().metrics());
               all.putAll(results.metrics());
@@ -422,7 +426,9 @@ public final class Gateway implements AutoCloseable {
    * the same. The caller closes the result before the gateway.
    */
   public Warmup warmUp(WarmupSettings settings) {
-    Warmup warmup = Warmup.start(warmupHost, settings);
+    copies.anticipate(
+        settings.leastTriples(), () -> admission.count(Admission.Kind.LOAD, false) > 0);
+    Warmup warmup = Warmup.start(warmupHost, settings, replayed);
     probes.unreadyWhile(warmup::holdsBack);
     return warmup;
   }

@@ -54,7 +54,7 @@ public final class Warmup implements AutoCloseable {
   private final Host host;
   private final WarmupSettings settings;
   private final CompletableFuture<Boolean> warm = new CompletableFuture<>();
-  private final AtomicLong replayed = new AtomicLong();
+  private final AtomicLong replayed;
   private volatile boolean holding = true;
   private volatile boolean closed;
 
@@ -65,13 +65,15 @@ public final class Warmup implements AutoCloseable {
   private long plannedAt;
   private boolean viewsBegun;
 
-  private Warmup(Host host, WarmupSettings settings) {
+  private Warmup(Host host, WarmupSettings settings, AtomicLong replayed) {
+    this.replayed = replayed;
     this.host = host;
     this.settings = settings;
   }
 
-  public static Warmup start(Host host, WarmupSettings settings) {
-    Warmup warmup = new Warmup(host, settings);
+  /** {@code replayed} counts the replays that succeed. */
+  public static Warmup start(Host host, WarmupSettings settings, AtomicLong replayed) {
+    Warmup warmup = new Warmup(host, settings, replayed);
     Thread.ofPlatform().daemon().name("warming").start(warmup::run);
     return warmup;
   }

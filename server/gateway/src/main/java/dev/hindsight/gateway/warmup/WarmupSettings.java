@@ -1,7 +1,7 @@
 package dev.hindsight.gateway.warmup;
 
 /**
- * When a gateway warms up.
+ * When a gateway gets ready for queries that have not come yet.
  *
  * @param ownMachine false where somebody is waiting at a terminal, so that the gateway is held back
  *     only for as many queries as it has had
