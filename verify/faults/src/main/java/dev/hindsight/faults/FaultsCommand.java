@@ -62,7 +62,7 @@ public final class FaultsCommand implements Callable<Integer> {
       EnumSet.range(Feature.STREAMS, Feature.UPGRADE);
 
   private static final Set<Feature> NOT_IN_ALL =
-      Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED, Feature.SOURCES);
+      Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED, Feature.SOURCES, Feature.WARMUP);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
@@ -110,7 +110,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named and sources.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named, sources and warmup.")
   private @Nullable List<String> features;
 
   @Option(
@@ -279,6 +279,7 @@ public final class FaultsCommand implements Callable<Integer> {
     for (Fault kind : Fault.values()) {
       if ((loopDisks || !kind.needsLoopDisks())
           && (features().contains(Feature.SPLITS) || kind != Fault.AUTO_SPLIT)
+          && (features().contains(Feature.WARMUP) || !kind.needsWarmup())
           && (faketime != null || kind != Fault.CLOCK)
           && (relays >= Nemesis.RELAYS_OF_A_NODE || kind != Fault.RELAYS_DOWN)
           && (nodes == 0 || !(kind.needsOwnPlanners() || kind == Fault.FENCE))) {
@@ -289,7 +290,7 @@ public final class FaultsCommand implements Callable<Integer> {
     for (String name : faults == null ? possible.keySet() : faults) {
       require(
           possible.containsKey(name),
-          "'%s' is not one of %s; --loop-disks, --faketime, --relays 3, --nodes 0 and --features splits add more"
+          "'%s' is not one of %s; --loop-disks, --faketime, --relays 3, --nodes 0 and --features splits,warmup add more"
               .formatted(name, possible.keySet()));
       kinds.add(possible.get(name));
     }
@@ -298,6 +299,18 @@ public final class FaultsCommand implements Callable<Integer> {
       kinds.add(Fault.AUTO_SPLIT);
     }
     return kinds;
+  }
+
+  /** Gateways warm up and share builds only in a large cluster, unless they are told otherwise. */
+  private List<String> javaOptions() {
+    List<String> all = new ArrayList<>(javaOptions == null ? List.of() : javaOptions);
+    if (features().contains(Feature.WARMUP)) {
+      String own =
+          all.stream().filter(it -> it.startsWith("gateway=")).findAny().orElse("gateway=");
+      all.remove(own);
+      all.add(own + " -Dhindsight.warmup.triples=0");
+    }
+    return all;
   }
 
   private History runLocal(Cluster cluster, List<Fault> kinds)
@@ -325,9 +338,7 @@ public final class FaultsCommand implements Callable<Integer> {
       options.add("--table-memory=" + tableMemory);
     }
     setting().uncopied().forEach(store -> options.add("--no-copy=" + store));
-    if (javaOptions != null) {
-      javaOptions.forEach(option -> options.add("--java-options=" + option));
-    }
+    javaOptions().forEach(option -> options.add("--java-options=" + option));
     if (nodes != 0) {
       options.add("--nodes=" + nodes);
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Change;
+import dev.hindsight.faults.history.Copies;
 import dev.hindsight.faults.history.Episode;
 import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.History;
@@ -80,6 +81,15 @@ record Features(History history, Verdict verdict) {
               history.copies().onTables() >= LEAST_FRAGMENTS,
               () -> "tables answered only %d fragments".formatted(history.copies().onTables()));
       case SOURCES -> {} // Its record is apart, for SourceRules.
+      case WARMUP -> {
+        Copies copies = history.copies();
+        verdict.expect(
+            Promise.EXERCISED,
+            copies.replays() >= LEAST_REQUESTS && copies.sharedTasks() > 0,
+            () ->
+                "gateways replayed only %d queries, and did %d tasks of another's build"
+                    .formatted(copies.replays(), copies.sharedTasks()));
+      }
       case SPLITS -> need(1, "splits", history.splits().stream());
       case UPGRADE ->
           need(1, "upgrades", history.episodes().stream().filter(Episode::raisesTheLevel));

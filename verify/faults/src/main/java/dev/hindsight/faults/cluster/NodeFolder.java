@@ -24,6 +24,11 @@ public record NodeFolder(Path path) {
     return new NodeFolder(Files.createDirectories(path.resolve("gateway").resolve("copies")));
   }
 
+  /** The queries that its gateway warms up on. */
+  public Path querySample() {
+    return path.resolve("gateway").resolve("queries");
+  }
+
   /** Its keeper's logs with entries that the ledger has gone on without. */
   public List<Path> logsSetAside() throws IOException {
     Path aside = path.resolve("replica", "keeper", "aside");

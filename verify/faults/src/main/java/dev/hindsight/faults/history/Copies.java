@@ -10,6 +10,8 @@ import java.util.Set;
  * @param rebuilds how often a running gateway was seen to replace its copy
  * @param wholeStars how many runs they were seen to send a star whole to several stores
  * @param onTables how many fragments they were seen to have answered by the stores' tables
+ * @param replays the most that one process was seen to have replayed, to warm up
+ * @param sharedTasks the most tasks that one was seen to have done for others' builds
  * @param shortcuts those that they listed when they analysed each shape
  * @param unread the gateways that never finished their last read of everything
  */
@@ -17,6 +19,8 @@ public record Copies(
     long rebuilds,
     long wholeStars,
     long onTables,
+    long replays,
+    long sharedTasks,
     Map<View.Shape, Set<String>> shortcuts,
     List<Size> sizes,
     List<Pause> pauses,

@@ -27,6 +27,8 @@ public enum Feature {
   SOURCES,
   /** Automatic ones. */
   SPLITS,
+  /** Replays before a gateway is ready, and shared builds. Only its own name turns it on. */
+  WARMUP,
   UPGRADE;
 
   public String label() {

@@ -70,11 +70,18 @@ public enum Fault {
   MOVED_AND_LOST_LEDGER,
   FENCE,
   OUTLAST_FEED,
-  AUTO_SPLIT;
+  AUTO_SPLIT,
+  WARM_START,
+  LOSE_COPIES;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {
     return this == SAMPLES_DELAYED || this == SAMPLES_LOST || this == SAMPLES_CUT;
+  }
+
+  /** They need gateways that warm up and share builds, as those of a large cluster do. */
+  public boolean needsWarmup() {
+    return this == WARM_START || this == LOSE_COPIES;
   }
 
   public boolean needsLoopDisks() {

@@ -212,6 +212,8 @@ final class Injection {
       case MID_ANSWER -> files().loseReplicaAmidAnswers();
       case MISS_FEED, OUTLAST_FEED -> servingCopies().missFeed(fault, this::ease);
       case SPOIL_COPY -> servingCopies().spoil();
+      case WARM_START -> servingCopies().startWarm();
+      case LOSE_COPIES -> servingCopies().loseAll();
       case RELOAD -> {
         log.accept(fault.label());
         workload.transfers().reload(random);

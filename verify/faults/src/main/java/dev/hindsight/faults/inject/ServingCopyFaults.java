@@ -7,6 +7,7 @@ import dev.hindsight.faults.cluster.NodeFolder;
 import dev.hindsight.faults.cluster.Status;
 import dev.hindsight.faults.load.Workload;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import java.util.concurrent.Future;
 record ServingCopyFaults(
     Operator operator, Workload workload, Status status, SplittableRandom random) {
   private static final Duration IN_USE = Duration.ofSeconds(8);
+  private static final int MOST_BUILD_MILLIS = 3000;
 
   /**
    * A gateway hears nothing of many commits, and perhaps of a split. It can replay them, unless it
@@ -59,6 +61,54 @@ record ServingCopyFaults(
       cluster.pause(gateway, false);
     }
     Thread.sleep(IN_USE);
+  }
+
+  /**
+   * Kills a gateway that a balancer has taken out, and takes it back once it has warmed up. Its
+   * disk may have been damaged, or have lost the sample of queries.
+   */
+  void startWarm() throws IOException, InterruptedException {
+    List<String> gateways = status.withRole("gateway");
+    int index = random.nextInt(gateways.size());
+    String gateway = gateways.get(index);
+    Cluster cluster = operator.cluster();
+    if (gateways.size() > 1) {
+      workload.gateways().retire(index);
+    }
+    try {
+      operator.kill(gateway);
+      NodeFolder files = cluster.files(gateway);
+      String detail =
+          switch (random.nextInt(3)) {
+            case 0 -> Files.deleteIfExists(files.querySample()) ? " without its sample" : "";
+            case 1 -> " " + files.servingCopies().damage(random, random.nextBoolean());
+            default -> "";
+          };
+      operator.log().accept(Fault.WARM_START.label() + " " + gateway + detail);
+      cluster.start(List.of(gateway));
+      Nemesis.awaitReady(cluster);
+      workload.copies().look(index);
+    } finally {
+      workload.gateways().takeBack(index);
+    }
+  }
+
+  /** All gateways start with no copy, and one is killed again at about the time of their build. */
+  void loseAll() throws IOException, InterruptedException {
+    List<String> gateways = status.withRole("gateway");
+    Cluster cluster = operator.cluster();
+    operator.log().accept(Fault.LOSE_COPIES.label() + " " + String.join(" ", gateways));
+    for (String gateway : gateways) {
+      operator.kill(gateway);
+      cluster.files(gateway).servingCopies().empty();
+    }
+    cluster.start(gateways);
+    Thread.sleep(random.nextInt(MOST_BUILD_MILLIS));
+    String victim = Choices.shuffled(gateways, random).getFirst();
+    operator.log().accept(Fault.RESTART.label() + " " + victim);
+    operator.kill(victim);
+    cluster.start(List.of(victim));
+    Nemesis.awaitReady(cluster);
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -25,7 +26,7 @@ import java.util.stream.Collectors;
 /** Notes what gateways say of their serving copies. */
 public final class CopyWatch {
   private static final Pattern METRIC =
-      Pattern.compile("(?m)^hindsight_(?:copy|work|table)_(\\w+) (\\S+)");
+      Pattern.compile("(?m)^hindsight_(?:copy|work|table|warmup)_(\\w+) (\\S+)");
 
   private final Gateways gateways;
   private final Map<Integer, Long> builds = new ConcurrentHashMap<>();
@@ -34,6 +35,8 @@ public final class CopyWatch {
   private final AtomicLong wholeStars = new AtomicLong();
   private final Map<Integer, Long> tableAnswers = new ConcurrentHashMap<>();
   private final AtomicLong onTables = new AtomicLong();
+  private final LongAccumulator replays = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator sharedTasks = new LongAccumulator(Math::max, 0);
   private final AtomicLong rebuilds = new AtomicLong();
   private final Collection<Copies.Size> sizes = new ConcurrentLinkedQueue<>();
   private final Collection<Copies.Pause> pauses = new ConcurrentLinkedQueue<>();
@@ -43,7 +46,7 @@ public final class CopyWatch {
   }
 
   /** A gateway's count of builds starts again when it does, and its first copy replaces none. */
-  boolean look(int gateway) throws InterruptedException {
+  public boolean look(int gateway) throws InterruptedException {
     Gateways.Text reply = gateways.manage(gateway, "GET", "/metrics", "");
     Map<String, Long> metrics = new HashMap<>();
     for (Matcher metric = METRIC.matcher(reply.body()); metric.find(); ) {
@@ -60,6 +63,8 @@ public final class CopyWatch {
       onTables.addAndGet(
           Math.max(
               0, answers - Objects.requireNonNullElse(tableAnswers.put(gateway, answers), 0L)));
+      replays.accumulate(metrics.getOrDefault("replays_total", 0L));
+      sharedTasks.accumulate(metrics.getOrDefault("shared_tasks_total", 0L));
       sizes.add(
           new Copies.Size(
               gateway,
@@ -124,6 +129,8 @@ public final class CopyWatch {
         rebuilds.get(),
         wholeStars.get(),
         onTables.get(),
+        replays.get(),
+        sharedTasks.get(),
         Map.copyOf(shortcuts),
         List.copyOf(sizes),
         List.copyOf(pauses),

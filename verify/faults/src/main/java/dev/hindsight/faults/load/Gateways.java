@@ -141,6 +141,11 @@ public final class Gateways implements AutoCloseable {
     } while (targets.get(gateway).inFlight().get() > 0);
   }
 
+  /** Uses a gateway that was retired again. */
+  public synchronized void takeBack(int gateway) {
+    inUse = Stream.concat(inUse.stream(), Stream.of(gateway)).distinct().sorted().toList();
+  }
+
   List<Integer> inUse() {
     return inUse;
   }
