@@ -1,5 +1,6 @@
 package dev.hindsight.core;
 
+import java.util.zip.CRC32C;
 import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
@@ -39,6 +40,10 @@ public final class RecordFile implements AutoCloseable {
   private static final int FRAME_BYTES = 2 * Integer.BYTES;
   private static final int ZERO_AHEAD_BYTES = 256 << 10;
   private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** Checksums are taken where the kernel puts the bytes, since a scrub has no use for a copy. */
+  private static final ThreadLocal<ByteBuffer> VERIFIED =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(READ_AHEAD_BYTES));
 
   /** Receives records in order. */
   public interface Visitor {
@@ -152,9 +157,59 @@ public final class RecordFile implements AutoCloseable {
   public boolean scan(int from, Visitor visitor) throws IOException {
     int end = read(from, length, visitor);
     if (end >= 0 && end < length) {
-      throw new HindsightException(ErrorCode.CORRUPT, path + " is damaged at byte " + end);
+      throw damagedAt(end);
     }
     return end >= 0;
+  }
+
+  /**
+   * Reads back the records that begin within so many bytes of an offset, and gives the offset after
+   * them. Fails as {@code CORRUPT} if one has been damaged.
+   */
+  public int verify(int from, int bytes) throws IOException {
+    ByteBuffer window = VERIFIED.get().limit(0);
+    CRC32C checksum = new CRC32C();
+    int offset = from;
+    while (offset < length && offset - from < bytes) {
+      if (window.remaining() < FRAME_BYTES && !refill(window, offset, FRAME_BYTES)) {
+        throw damagedAt(offset);
+      }
+      int size = window.getInt();
+      int expected = window.getInt();
+      if (size <= 0 || size > length - offset - FRAME_BYTES) {
+        throw damagedAt(offset);
+      }
+      int end = offset + FRAME_BYTES + size;
+      checksum.reset();
+      for (int left = size; left > 0; ) {
+        if (!window.hasRemaining() && !refill(window, end - left, 1)) {
+          throw damagedAt(offset);
+        }
+        int limit = window.limit();
+        int piece = Math.min(left, window.remaining());
+        checksum.update(window.limit(window.position() + piece));
+        window.limit(limit);
+        left -= piece;
+      }
+      if ((int) checksum.getValue() != expected) {
+        throw damagedAt(offset);
+      }
+      offset = end;
+    }
+    return offset;
+  }
+
+  /** Reads from an offset on, and says whether the file has at least so many bytes there. */
+  private boolean refill(ByteBuffer window, int offset, int least) throws IOException {
+    window.clear().limit(Math.min(window.capacity(), length - offset));
+    for (int read = 1; read > 0 && window.position() < least; ) {
+      read = channel.read(window, offset + window.position());
+    }
+    return window.flip().remaining() >= least;
+  }
+
+  private HindsightException damagedAt(int offset) {
+    return new HindsightException(ErrorCode.CORRUPT, path + " is damaged at byte " + offset);
   }
 
   /** Hears that its folder has been renamed. */

@@ -75,7 +75,12 @@ final class ChangeBudget implements AutoCloseable {
   }
 
   ChangeBudget(File disk, Pool pool) {
-    this(disk, pool, () -> new SharedDisk(disk.toPath()).assuredBytes(disk.getTotalSpace()));
+    this(disk, pool, assuredOn(disk));
+  }
+
+  private static LongSupplier assuredOn(File disk) {
+    SharedDisk shared = new SharedDisk(disk.toPath());
+    return () -> shared.assuredBytes(disk.getTotalSpace());
   }
 
   ChangeBudget(File disk, Pool pool, LongSupplier assuredBytes) {

@@ -195,7 +195,7 @@ final class LogParts implements AutoCloseable {
     next = next == null ? parts.firstEntry() : next;
     if (next != null) {
       lastVerified = next.getKey();
-      next.getValue().file().scan(0, (_, _) -> true);
+      next.getValue().file().verify(0, Integer.MAX_VALUE);
     }
   }
 

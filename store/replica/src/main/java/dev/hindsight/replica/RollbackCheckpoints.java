@@ -99,6 +99,7 @@ final class RollbackCheckpoints {
   }
 
   private final Path folder;
+  private final SharedDisk sharedDisk;
   private final LongSupplier nanos;
   private final RunningAges ages;
 
@@ -122,6 +123,7 @@ final class RollbackCheckpoints {
   RollbackCheckpoints(Path folder, LongSupplier nanos) {
     ages = new RunningAges(nanos);
     this.folder = folder;
+    sharedDisk = new SharedDisk(this.folder.resolve(".."));
     this.nanos = nanos;
     fittedNanos = nanos.getAsLong();
     spareNanos = fittedNanos;
@@ -379,8 +381,7 @@ final class RollbackCheckpoints {
   }
 
   void maintain(LongSupplier freeBytes, long diskBytes) throws IOException {
-    maintain(
-        freeBytes, diskBytes, () -> new SharedDisk(folder.resolve("..")).assuredBytes(diskBytes));
+    maintain(freeBytes, diskBytes, () -> sharedDisk.assuredBytes(diskBytes));
   }
 
   synchronized void maintain(LongSupplier freeBytes, long diskBytes, LongSupplier assuredBytes)

@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.core.ScaledTime;
+import java.time.Duration;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.storage.ShardStore;
@@ -19,8 +21,14 @@ import java.util.stream.Stream;
 final class SharedDisk {
   static final int DISK_PER_ASSURED = 10;
 
+  /** Each shard lists every node's folder to count them, and their number seldom changes. */
+  private static final Duration RECOUNT = Duration.ofSeconds(30);
+
   /** A node's folder of shards. */
   private final Path own;
+
+  private long nodes;
+  private long countedNanos;
 
   SharedDisk(Path shardFolder) {
     own = parent(shardFolder.toAbsolutePath().normalize());
@@ -30,15 +38,18 @@ final class SharedDisk {
    * What this node's changes may take however full the disk is, and its kept states again. Neither
    * can be made anew, so writes give way first.
    */
-  long assuredBytes(long diskBytes) {
-    long nodes =
-        Stream.concat(
-                Stream.of(own),
-                shards()
-                    .filter(shard -> shard.toFile().getName().startsWith("shard-"))
-                    .map(SharedDisk::parent))
-            .distinct()
-            .count();
+  synchronized long assuredBytes(long diskBytes) {
+    if (nodes == 0 || ScaledTime.nanos() - countedNanos > RECOUNT.toNanos()) {
+      countedNanos = ScaledTime.nanos();
+      nodes =
+          Stream.concat(
+                  Stream.of(own),
+                  shards()
+                      .filter(shard -> shard.toFile().getName().startsWith("shard-"))
+                      .map(SharedDisk::parent))
+              .distinct()
+              .count();
+    }
     return diskBytes / DISK_PER_ASSURED / nodes;
   }
 

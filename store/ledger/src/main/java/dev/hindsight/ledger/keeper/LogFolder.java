@@ -205,19 +205,15 @@ final class LogFolder implements AutoCloseable {
    * CORRUPT} if a file is damaged, or is no longer where a restart would look for it.
    */
   void scrub(int mostBytes) throws IOException {
-    AtomicLong left = new AtomicLong(mostBytes);
+    int left = mostBytes;
     for (Map.Entry<Long, RecordFile> each : files.tailMap(scrubFile).entrySet()) {
       scrubFile = each.getKey();
-      each.getValue().verifyInPlace();
-      boolean atEnd =
-          each.getValue()
-              .scan(
-                  scrubOffset,
-                  (offset, record) -> {
-                    scrubOffset = offset;
-                    return left.getAndAdd(-record.length) > 0;
-                  });
-      if (!atEnd) {
+      RecordFile file = each.getValue();
+      file.verifyInPlace();
+      int from = scrubOffset;
+      scrubOffset = file.verify(from, left);
+      left -= scrubOffset - from;
+      if (scrubOffset < file.length()) {
         return;
       }
       scrubOffset = 0;
