@@ -1,5 +1,6 @@
 package dev.hindsight.ledger;
 
+import java.util.function.Consumer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
@@ -36,6 +37,16 @@ public interface LedgerClient extends AutoCloseable {
    * {@code WRITE_OUTCOME_UNKNOWN}.
    */
   CompletableFuture<Outcome> submit(Command command);
+
+  /**
+   * Runs a command as {@link #submit(Command)} does, but gives its outcome while a gateway is still
+   * syncing its high-water mark, so that the caller can sync something else meanwhile.
+   *
+   * @param syncs is given what must complete, on any thread, before a client hears the outcome
+   */
+  default CompletableFuture<Outcome> submit(Command command, Consumer<CompletableFuture<?>> syncs) {
+    return submit(command);
+  }
 
   /**
    * Whether a leader can be reached, now or within the time of an election, and the disks of a

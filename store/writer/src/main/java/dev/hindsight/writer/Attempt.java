@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import java.util.function.Function;
 import static dev.hindsight.writer.Committer.ANSWER_MILLIS;
 import static dev.hindsight.writer.Committer.notApplied;
 
@@ -64,6 +65,7 @@ final class Attempt {
   private final Clock timers;
   private final Write write;
   private final Executor splitter;
+  private Function<Command, CompletableFuture<Outcome>> submitter;
   private final Consumer<SplitWrite> addition;
 
   /**
@@ -112,6 +114,7 @@ final class Attempt {
       Executor splitter) {
     this.shared = shared;
     ledger = shared.ledger;
+    submitter = ledger::submit;
     timers = shared.timers;
     answerMillis = Math.max(ANSWER_MILLIS, limitMillis);
     this.write = write;
@@ -179,6 +182,12 @@ final class Attempt {
     }
     timers.afterMillis(LAST_BACK_OFF_MILLIS, step);
     return true;
+  }
+
+  /** Leaves it to the caller to wait for the gateway's sync. See {@link LedgerClient#submit}. */
+  Attempt handingOver(Consumer<CompletableFuture<?>> syncs) {
+    submitter = command -> ledger.submit(command, syncs);
+    return this;
   }
 
   CompletableFuture<Long> start() {
@@ -302,8 +311,8 @@ final class Attempt {
 
   private void submit(Round round) {
     namesUnwrittenStore = round.command.stores(round.catalog.layout()) != round.writtenStores();
-    ledger
-        .submit(round.command)
+    submitter
+        .apply(round.command)
         .whenComplete(
             (outcome, failure) -> {
               if (failure == null) {

@@ -53,13 +53,16 @@ public final class Committer {
 
   /** Commits a write whose batches fit in messages. See {@link Writer#write} for the outcomes. */
   public CompletableFuture<Long> commit(Write write) {
-    return commit(write, ANSWER_MILLIS);
+    return attemptOf(write, ANSWER_MILLIS).start();
   }
 
-  /** Commits such a write for a caller that has so much time left. */
-  CompletableFuture<Long> commit(Write write, long leftMillis) {
-    return commit(
-        write, _ -> {}, PATIENCE_MILLIS, Math.min(leftMillis, ANSWER_MILLIS), Runnable::run);
+  /** Commits such a write for a caller that has so much time left, and waits for its syncs. */
+  CompletableFuture<Long> commit(Write write, long leftMillis, Consumer<CompletableFuture<?>> syncs) {
+    return attemptOf(write, Math.min(leftMillis, ANSWER_MILLIS)).handingOver(syncs).start();
+  }
+
+  private Attempt attemptOf(Write write, long answerMillis) {
+    return new Attempt(this, write, _ -> {}, PATIENCE_MILLIS, answerMillis, Runnable::run);
   }
 
   /**

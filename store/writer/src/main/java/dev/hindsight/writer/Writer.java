@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import java.util.function.Consumer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
@@ -62,9 +63,13 @@ public final class Writer implements AutoCloseable {
     return write(write, committer::commit);
   }
 
-  /** Like {@link #write(Write)}, but it outwaits late replicas only while its caller has time. */
-  public CompletableFuture<Long> write(Write write, long leftMillis) {
-    return write(write, small -> committer.commit(small, leftMillis));
+  /**
+   * Like {@link #write(Write)}, but it outwaits late replicas only while its caller has time.
+   *
+   * @param syncs is given what must complete before a client hears the version
+   */
+  public CompletableFuture<Long> write(Write write, long leftMillis, Consumer<CompletableFuture<?>> syncs) {
+    return write(write, small -> committer.commit(small, leftMillis, syncs));
   }
 
   /** Commits a write that waits for its stores as a load does, however small, within a limit. */

@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.http;
 
+import dev.hindsight.wire.Fiber;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** One response: sent whole, or in parts as fast as the client takes them. */
 public final class Response {
   private static final int MIN_COMPRESSED_BYTES = 1024;
+  private static final CompletableFuture<?> DONE = CompletableFuture.completedFuture(null);
   private static final int MAX_UNFLUSHED_BYTES = 64 << 10;
 
   /** What the connection has been given stays in memory until it is read, and cannot be parked. */
@@ -54,6 +57,7 @@ public final class Response {
   private Consumer<Runnable> stalled = Runnable::run;
   private Runnable succeeding = () -> {};
   private @Nullable Compressor compressor;
+  private volatile CompletableFuture<?> awaited = DONE;
   private @Nullable HeldAnswer held;
 
   Response(ClientConnection connection, RequestHead request, RequestMemory memory) {
@@ -86,6 +90,11 @@ public final class Response {
   /** Sets what runs, and may wait, just before a successful response that is sent whole. */
   public void beforeSuccess(Runnable step) {
     succeeding = step;
+  }
+
+  /** Has a successful response wait for something too, once that step has run. It must not fail. */
+  public void holdUntil(CompletableFuture<?> done) {
+    awaited = awaited.isDone() ? done : CompletableFuture.allOf(awaited, done);
   }
 
   /** Whether a part has been given, which only a failure can take back. */
@@ -208,6 +217,7 @@ public final class Response {
     } else {
       if (status < HttpResponseStatus.BAD_REQUEST.code()) {
         succeeding.run();
+        Fiber.await(awaited);
       }
       prepare();
       last = whole(status, bytes, length);

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.client;
 
+import java.util.function.Consumer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
@@ -33,7 +34,7 @@ public final class RemoteLedger implements LedgerClient {
 
   private static final long SUBMIT_LIMIT_MILLIS = 6_000;
   private static final long KEYS_PATIENCE_MILLIS = 500;
-  private static final long BUNCH_GAP_MICROS = 1_000;
+  private static final long BUNCH_GAP_MICROS = 500;
 
   private final MemberCalls quickestFirst;
 
@@ -133,6 +134,28 @@ public final class RemoteLedger implements LedgerClient {
 
   @Override
   public CompletableFuture<Outcome> submit(Command command) {
+    Scheduler caller = new Scheduler.Loop(LoopTimers.current());
+    return send(command)
+        .thenCompose(
+            outcome -> {
+              CompletableFuture<?> synced = record(outcome);
+              return synced.isDone()
+                  ? CompletableFuture.completedFuture(outcome)
+                  : synced.thenApplyAsync(_ -> outcome, caller);
+            });
+  }
+
+  @Override
+  public CompletableFuture<Outcome> submit(Command command, Consumer<CompletableFuture<?>> syncs) {
+    return send(command)
+        .thenApply(
+            outcome -> {
+              syncs.accept(record(outcome));
+              return outcome;
+            });
+  }
+
+  private CompletableFuture<Outcome> send(Command command) {
     byte[] encoded = Codec.command(new Encoder(), command).toBytes();
     if (encoded.length >= Limits.MAX_COMMAND_BYTES) {
       return CompletableFuture.failedFuture(
@@ -145,21 +168,20 @@ public final class RemoteLedger implements LedgerClient {
     if (closed) {
       return stopping();
     }
-    ScheduledExecutorService loop = LoopTimers.current();
     return senders
         .with(
             sender -> {
               sender.checkMajorityWith(this::checkMajority);
               return sender.send(encoded);
             })
-        .thenCompose(outcome -> recorded(requireDecided(command, outcome), loop));
+        .thenApply(outcome -> requireDecided(command, outcome));
   }
 
-  private CompletableFuture<Outcome> recorded(Outcome outcome, ScheduledExecutorService loop) {
+  private CompletableFuture<?> record(Outcome outcome) {
     Catalog latest = latest();
     return witness == null || latest == null
-        ? CompletableFuture.completedFuture(outcome)
-        : witness.record(outcome, latest).thenApplyAsync(_ -> outcome, new Scheduler.Loop(loop));
+        ? CompletableFuture.completedFuture(null)
+        : witness.record(outcome, latest);
   }
 
   /** An abort that the ledger could not weigh says nothing of its write. */
