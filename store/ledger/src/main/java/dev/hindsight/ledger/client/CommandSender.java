@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandSender {
   private static final int MAX_OPEN_BUNCHES = 16;
-  private static final long GAP_MICROS_PER_OPEN_BUNCH = 1_000;
+  private static final long GAP_MICROS_PER_OPEN_BUNCH = 200;
   private static final int MAX_COMMANDS = 20_000;
   private static final long MAX_BYTES = 64 << 20;
 

@@ -2,24 +2,29 @@ package dev.hindsight.ledger.leader;
 
 /**
  * The pace of entries. An entry costs each member and keeper that takes it a wake-up and a sync,
- * which is hundreds of times what a command costs. So the more commands the last one held, the
- * longer the next one waits, and the more so if cores are short. A lone writer never waits, and no
- * query ever does.
+ * which is hundreds of times what a command costs. So while writes overlap, entries are spaced by a
+ * gap that grows with the number of keepers, and more steeply if cores are short. A lone writer
+ * never waits, and no query ever does. See journal/lockstep.md.
  */
 final class GroupCommitWindow {
   /** Under load, so long at most a node goes without what nobody waits for it to have. */
   static final long SLACK_MICROS = 200_000;
 
-  private static final long MICROS_PER_COMMAND = 3_000;
-  private static final long NARROWEST_CAP_MICROS = 16_000;
-  private static final long WIDEST_CAP_MICROS = 40_000;
-  private static final long MICROS_PER_KEEPER = 250;
+  // With cores to spare, the gap is about what an entry takes to settle, so it delays little.
+  private static final long SPARE_MICROS = 1_000;
+  private static final long SPARE_MICROS_PER_KEEPER = 30;
+
+  private static final long FULL_MICROS = 5_000;
+  private static final long FULL_MICROS_PER_KEEPER = 150;
+  private static final long WIDEST_MICROS = 20_000;
   private static final long LOADED_MICROS = 100_000;
 
-  // Between these shares of the cores in use, the cap rises to the widest.
+  // Between these shares of the cores in use, the gap rises from the first kind to the second.
   private static final double SPARE_USE = 0.4;
   private static final double FULL_USE = 0.7;
 
+  private long madeMicros;
+  private long gapMicros;
   private long dueMicros = Long.MIN_VALUE;
   private long loadedUntilMicros = Long.MIN_VALUE;
 
@@ -28,28 +33,40 @@ final class GroupCommitWindow {
     return dueMicros;
   }
 
-  /** Whether writes have lately shared an entry. Otherwise every node gets everything at once. */
+  /** Whether writes have lately overlapped. Otherwise every node gets everything at once. */
   boolean isLoaded(long nowMicros) {
     return nowMicros < loadedUntilMicros;
   }
 
+  /** Hears of a write that has come while another is under way. */
+  void overlapped(long nowMicros) {
+    loadedUntilMicros = nowMicros + LOADED_MICROS;
+  }
+
+  /** Hears of an entry with so many commands. */
+  void made(int commands, int keepers, double coreUse, long nowMicros) {
+    long spare = SPARE_MICROS + keepers * SPARE_MICROS_PER_KEEPER;
+    long full = FULL_MICROS + keepers * FULL_MICROS_PER_KEEPER;
+    double shortage = Math.clamp((coreUse - SPARE_USE) / (FULL_USE - SPARE_USE), 0, 1);
+    gapMicros =
+        commands > 1 || isLoaded(nowMicros)
+            ? Math.min(WIDEST_MICROS, spare + (long) ((full - spare) * shortage))
+            : 0;
+    madeMicros = nowMicros;
+    dueMicros = nowMicros + gapMicros;
+  }
+
   /**
-   * Hears of an entry.
-   *
-   * @param commands how many it holds, or 0 if it is full and more are waiting
+   * Whether the mark of an entry that has just settled should wait, and travel with the next
+   * commands. A mark by itself takes their turn, so that pays only if their turn is still far off.
    */
-  void made(int commands, int writes, int keepers, double coreUse, long nowMicros) {
-    long forKeepers = Math.min(keepers * MICROS_PER_KEEPER, WIDEST_CAP_MICROS);
-    long cap = Math.max(forKeepers, NARROWEST_CAP_MICROS);
-    cap +=
-        (long)
-            ((WIDEST_CAP_MICROS - cap)
-                * Math.clamp((coreUse - SPARE_USE) / (FULL_USE - SPARE_USE), 0, 1));
-    // Or a trickle of writes would get an entry each, and cost keepers more than a flood does.
-    long least = commands > 0 && isLoaded(nowMicros) ? forKeepers : 0;
-    dueMicros = nowMicros + Math.clamp((commands - 1) * MICROS_PER_COMMAND, least, cap);
-    if (writes > 1) {
-      loadedUntilMicros = nowMicros + LOADED_MICROS;
-    }
+  boolean holdsMark(long nowMicros) {
+    return dueMicros - nowMicros <= nowMicros - madeMicros;
+  }
+
+  /** Hears of an entry with only a mark, which costs as much as any other. */
+  void marked() {
+    dueMicros += gapMicros;
+    gapMicros = 0;
   }
 }

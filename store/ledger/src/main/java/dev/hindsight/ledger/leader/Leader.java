@@ -206,8 +206,15 @@ public final class Leader {
   /** Gives a number that rises whenever a store holds more. */
   private long noteHeld() {
     long sum = 0;
+    long index = -1;
+    long version = 0;
     for (int store : machine.view().roster().keepers().keySet()) {
-      machine.noteHeld(store, machine.versionAt(replicator.held(store)));
+      // Most stores hold the same entry.
+      if (replicator.held(store) != index) {
+        index = replicator.held(store);
+        version = machine.versionAt(index);
+      }
+      machine.noteHeld(store, version);
       sum += machine.held(store);
     }
     return sum;
@@ -221,7 +228,8 @@ public final class Leader {
           () -> {
             woken = false;
             advance();
-            if (!announcing) {
+            // The next execution is announced anyway, along with what stores hold.
+            if (!announcing && !proposer.isUnderWay()) {
               announceHeld();
             }
           });

@@ -45,6 +45,10 @@ final class LogReplicator {
   private final Map<String, KeeperProgress> cursors = new LinkedHashMap<>();
   private final QuorumSelector quorumSelector = new QuorumSelector(cursors);
   private final long[] held = new long[Store.MAX_STORES];
+
+  /** By store, the entry whose mark was last looked up. */
+  private final long[] heldThrough = new long[Store.MAX_STORES];
+
   private final MemberContext context;
   private final LogStateMachine machine;
   private final GroupCommitWindow window;
@@ -184,10 +188,11 @@ final class LogReplicator {
                 long index =
                     Math.min(Roster.reachedByMajority(own, this::reached), view.rosterEnd());
                 KeeperMembership.Handover open = view.membership().handovers().get(store);
-                held[store] =
-                    open != null && index < open.index()
-                        ? held[store]
-                        : Math.max(held[store], machine.markAt(index));
+                if (index != heldThrough[store] && (open == null || index >= open.index())) {
+                  held[store] = Math.max(held[store], machine.markAt(index));
+                  // A keeper may be ahead of this view.
+                  heldThrough[store] = Math.min(index, view.lastIndex());
+                }
               });
     }
   }

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.leader;
 
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -61,6 +62,11 @@ public final class LogStateMachine {
   private long recentBytes;
   private long lastDue;
   private List<Long> markings = Collections.nCopies(Store.MAX_STORES, 0L);
+
+  /** The roster of the catalog that was last looked at, which few entries change. */
+  private Roster usualRoster = new Roster(Map.of());
+
+  private @Nullable Catalog rostered;
   private volatile LogView view = look();
   private volatile Runnable onAdvance = () -> {};
   private volatile BiConsumer<Entry, List<Execution>> onCommit = (_, _) -> {};
@@ -232,7 +238,7 @@ public final class LogStateMachine {
 
   private LogView look() {
     Catalog catalog = log.state().catalog();
-    Roster roster = Roster.of(catalog.layout(), catalog.outages().waived());
+    Roster roster = rosterOf(catalog);
     long rosterEnd = Long.MAX_VALUE;
     long firstDue = Long.MAX_VALUE;
     long bytes = 0;
@@ -258,6 +264,17 @@ public final class LogStateMachine {
         lastDue,
         markings,
         bytes);
+  }
+
+  private Roster rosterOf(Catalog catalog) {
+    Catalog before = rostered;
+    if (before == null
+        || before.layout() != catalog.layout()
+        || before.outages().waived() != catalog.outages().waived()) {
+      usualRoster = Roster.of(catalog.layout(), catalog.outages().waived());
+    }
+    rostered = catalog;
+    return usualRoster;
   }
 
   /** The first entries of a range, up to the size of a message. None if the first is forgotten. */

@@ -25,8 +25,15 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Puts all waiting commands, and the newest mark, into one Raft entry at a time. */
+/**
+ * Puts all waiting commands, and the newest mark, into one Raft entry at a time. An entry waits
+ * until the one before it has settled, and so carries that one's mark: members and keepers then
+ * sync once for both.
+ */
 final class Proposer {
+  /** An entry that takes longer to settle no longer holds up the next. */
+  private static final long SETTLING_MICROS = 20_000;
+
   /** What a command gave, and the index of its entry. */
   record Result(long index, Outcome outcome) {}
 
@@ -46,7 +53,10 @@ final class Proposer {
   private CompletableFuture<Long> lastEntry = CompletableFuture.completedFuture(0L);
   private long lastId;
 
-  private boolean timing;
+  private long lastMicros;
+  private long queuedBytes;
+  private int openWrites;
+  private long alarmMicros = Long.MAX_VALUE;
   private @Nullable HindsightException closed;
 
   Proposer(
@@ -69,6 +79,10 @@ final class Proposer {
     }
     Waiting waiting = new Waiting(command, bytes, new CompletableFuture<>());
     queue.add(waiting);
+    queuedBytes += bytes.length;
+    if (command instanceof Command.Commit && ++openWrites > 1) {
+      window.overlapped(context.home().nowMicros());
+    }
     onDue.run();
     return waiting.result;
   }
@@ -86,31 +100,47 @@ final class Proposer {
     return nextEntry;
   }
 
-  /** A mark does not wait for the tick: it is not sent to keepers by itself, so it costs little. */
+  /** Whether an entry will soon be executed, if the stores keep up. */
+  boolean isUnderWay() {
+    return !unexecuted.isEmpty();
+  }
+
   void advance(LogView view, long settled, int keepers) {
     if (!lastEntry.isDone()) {
       return;
     }
     long nowMicros = context.home().nowMicros();
-    if (!queue.isEmpty() && nowMicros >= window.dueMicros()) {
+    boolean markIsDue = settled >= view.firstDue();
+    long dueMicros = dueMicros(!markIsDue && view.firstDue() <= view.lastIndex());
+    if (nowMicros >= dueMicros) {
       List<Waiting> batch = nextBatch();
-      int writes =
-          (int) batch.stream().filter(one -> one.command instanceof Command.Commit).count();
-      window.made(
-          queue.isEmpty() ? batch.size() : 0, writes, keepers, context.home().coreUse(), nowMicros);
+      window.made(batch.size(), keepers, context.home().coreUse(), nowMicros);
       commit(batch, view.layout(), settled);
-    } else if (nextEntry != null || settled >= view.firstDue()) {
+    } else if (nextEntry != null
+        || (markIsDue && (queue.isEmpty() || !window.holdsMark(nowMicros)))) {
+      window.marked();
       commit(List.of(), view.layout(), settled);
-    } else if (!queue.isEmpty() && !timing) {
-      timing = true;
-      context
-          .home()
-          .afterMicros(
-              window.dueMicros() - nowMicros,
-              () -> {
-                timing = false;
-                onDue.run();
-              });
+    } else if (dueMicros < alarmMicros) {
+      alarmMicros = dueMicros;
+      context.home().afterMicros(dueMicros - nowMicros, () -> ring(dueMicros));
+    }
+  }
+
+  /** When the waiting commands may go. A full entry gains nothing by waiting. */
+  private long dueMicros(boolean isSettling) {
+    if (queue.isEmpty()) {
+      return Long.MAX_VALUE;
+    }
+    if (queuedBytes >= Limits.BATCH_BYTES) {
+      return Long.MIN_VALUE;
+    }
+    return Math.max(window.dueMicros(), isSettling ? lastMicros + SETTLING_MICROS : Long.MIN_VALUE);
+  }
+
+  private void ring(long setMicros) {
+    if (alarmMicros == setMicros) {
+      alarmMicros = Long.MAX_VALUE;
+      onDue.run();
     }
   }
 
@@ -126,6 +156,7 @@ final class Proposer {
     } while (!queue.isEmpty()
         && bytes < Limits.BATCH_BYTES
         && !batch.getLast().command.reconfigures());
+    queuedBytes -= bytes;
     return batch;
   }
 
@@ -139,6 +170,7 @@ final class Proposer {
       reconfigures |= next.command.reconfigures();
     }
     lastId = context.random().nextLong();
+    lastMicros = context.home().nowMicros();
     lastEntry = nextEntry == null ? new CompletableFuture<>() : nextEntry;
     nextEntry = null;
     if (!batch.isEmpty()) {
@@ -174,6 +206,7 @@ final class Proposer {
     List<Waiting> batch =
         requireNonNullElse(unexecuted.remove(execution.entry().content().id()), List.of());
     for (int i = 0; i < batch.size(); i++) {
+      openWrites -= batch.get(i).command instanceof Command.Commit ? 1 : 0;
       batch
           .get(i)
           .result

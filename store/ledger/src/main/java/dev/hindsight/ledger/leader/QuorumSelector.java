@@ -12,8 +12,10 @@ import java.util.Set;
 
 /**
  * Picks the keepers that a busy ledger's entries wait for: a majority of each shard of the stores
- * that an entry names, and of as many other stores as make half. The rest can take several entries
- * with one sync. This only says who is asked first: {@link LogReplicator} counts what they answer.
+ * whose writes an entry marks as settled, and of as many other stores as make half. Any half will
+ * settle a write, so its own stores can take it along with its mark. The rest can take several
+ * entries with one sync. This only says who is asked first: {@link LogReplicator} counts what they
+ * answer.
  */
 final class QuorumSelector {
   private static final long CHOICE_MICROS = 1_000_000;
@@ -53,23 +55,24 @@ final class QuorumSelector {
     long due = view.lastDue();
     List<Long> namings = view.outline().namings();
     int missing = view.roster().sufficient();
+    List<Group> named = new ArrayList<>();
     List<Group> unnamed = new ArrayList<>();
     for (Group group : groups) {
-      long named = namings.get(group.store);
       long marked = view.markings().get(group.store);
       if (!isPrompt(group, nowMicros)) {
         want(group.all, Math.max(due, marked));
       } else {
-        want(group.first, Math.max(named, marked));
-        if (named >= due) {
+        want(group.first, marked);
+        if (marked >= due) {
           missing--;
         } else {
-          unnamed.add(group);
+          (namings.get(group.store) >= due ? named : unnamed).add(group);
         }
       }
     }
-    for (int i = 0; i < Math.min(missing, unnamed.size()); i++) {
-      want(unnamed.get(i).first, due);
+    named.addAll(unnamed);
+    for (int i = 0; i < Math.min(missing, named.size()); i++) {
+      want(named.get(i).first, due);
     }
   }
 

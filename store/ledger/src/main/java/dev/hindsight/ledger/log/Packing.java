@@ -19,7 +19,7 @@ public final class Packing {
   private static final int DEFLATED = 127;
 
   /** Less takes no more of a disk's blocks than it would if deflated. */
-  private static final int LEAST_BYTES = 2 << 10;
+  private static final int LEAST_BYTES = 4 << 10;
 
   /** More would hold up the leader's thread. It is then a load's record, and rare. */
   private static final int MOST_BYTES = 1 << 20;

@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.raft;
 
+import org.jspecify.annotations.Nullable;
+import java.io.File;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
@@ -49,6 +51,7 @@ import org.apache.ratis.util.FileUtils;
  * <p>A group's folder comes and goes by one rename. If a crash leaves two, the later era counts.
  */
 final class MemberFolder implements AutoCloseable {
+  private static final String OPEN_LOG = "log_inprogress_\\d+";
   private static final int FORMAT = LedgerState.FORMAT;
   private static final SealedFile SNAPSHOT = new SealedFile("hindsight-ledger", FORMAT);
 
@@ -74,6 +77,9 @@ final class MemberFolder implements AutoCloseable {
   private volatile boolean writable = true;
   private List<Path> logFolders = List.of();
   private String[] syncedNames = {};
+
+  /** The synced name of the file that takes entries. Ratis ends it before it begins another. */
+  private @Nullable File openLog;
 
   MemberFolder(Path folder, Room room) throws IOException {
     this.room = room;
@@ -190,6 +196,7 @@ final class MemberFolder implements AutoCloseable {
   synchronized Path prepare(long era) throws IOException {
     logFolders = List.of();
     syncedNames = new String[0];
+    openLog = null;
     for (Path group : groupsIn(raft)) {
       if (!group.equals(folderOf(era))) {
         discard(group);
@@ -273,6 +280,9 @@ final class MemberFolder implements AutoCloseable {
    * if there are new names. It is called before an entry is acknowledged or applied.
    */
   synchronized void syncNames() throws IOException {
+    if (openLog != null && openLog.exists()) {
+      return;
+    }
     if (logFolders.isEmpty()) {
       logFolders = find("current");
       for (Path folder : find("raft-\\d+|[0-9a-f-]{36}|sm")) {
@@ -281,7 +291,6 @@ final class MemberFolder implements AutoCloseable {
       Folders.sync(requireNonNull(raft.getParent()));
     }
     for (Path folder : logFolders) {
-      // It is done for every entry, and this listing is one native call.
       String[] names = folder.toFile().list();
       if (names == null) {
         throw new IOException("cannot list " + folder);
@@ -290,6 +299,8 @@ final class MemberFolder implements AutoCloseable {
         Folders.sync(folder);
         syncedNames = names;
       }
+      List<String> open = Stream.of(names).filter(name -> name.matches(OPEN_LOG)).toList();
+      openLog = open.size() == 1 && logFolders.size() == 1 ? folder.resolve(open.getFirst()).toFile() : null;
     }
   }
 
@@ -298,7 +309,7 @@ final class MemberFolder implements AutoCloseable {
    * leaves some that it has not written yet. Both are about to count as durable.
    */
   private void rewriteOpenLog() throws IOException {
-    for (Path log : find("log_inprogress_\\d+")) {
+    for (Path log : find(OPEN_LOG)) {
       Path copy = raft.resolveSibling("log.tmp");
       if (Files.isRegularFile(log) && room.bytes(raft) >= Files.size(log) + LEAST_ROOM_BYTES) {
         Files.copy(log, copy, StandardCopyOption.REPLACE_EXISTING);

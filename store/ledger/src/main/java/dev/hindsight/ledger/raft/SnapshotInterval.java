@@ -9,5 +9,5 @@ record SnapshotInterval(long entries, long commands) {
    * The entries are about two minutes of steady writing. The commands take a few seconds to replay,
    * which is over ten times as long as a snapshot holds up writes.
    */
-  static final SnapshotInterval USUAL = new SnapshotInterval(15_000, 500_000);
+  static final SnapshotInterval USUAL = new SnapshotInterval(45_000, 500_000);
 }

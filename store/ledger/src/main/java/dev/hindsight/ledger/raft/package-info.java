@@ -34,7 +34,7 @@
  * <h2>On disk</h2>
  *
  * <p>{@code raft-N/} holds Ratis' checksummed log and the last two snapshots; the number is the
- * format. A snapshot is taken every 15,000 log entries and at a clean stop, names its format and
+ * format. A snapshot is taken every 45,000 log entries and at a clean stop, names its format and
  * ends in a CRC-32C. A member leaves a folder of a newer format untouched. The log's folder is
  * synced before an entry in a new file counts.
  */

@@ -1,44 +1,55 @@
 package dev.hindsight.ledger.leader;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
 
 class GroupCommitWindowTest {
-  private static long waitMicros(int commands, int keepers, double coreUse) {
+  private static GroupCommitWindow after(int commands, int keepers, double coreUse) {
     GroupCommitWindow window = new GroupCommitWindow();
-    window.made(commands, commands, keepers, coreUse, 0);
-    return window.dueMicros();
+    window.made(commands, keepers, coreUse, 0);
+    return window;
   }
 
   @Test
   void widensWithKeepersAndWithBusyCores() {
-    assertEquals(16_000, waitMicros(100, 3, 0.2));
-    assertEquals(18_000, waitMicros(100, 72, 0.2));
-    assertEquals(40_000, waitMicros(100, 192, 0.2));
-    assertEquals(40_000, waitMicros(100, 3, 0.9));
+    assertEquals(1_090, after(100, 3, 0.2).dueMicros());
+    assertEquals(3_160, after(100, 72, 0.2).dueMicros());
+    assertEquals(5_450, after(100, 3, 0.9).dueMicros());
+    assertEquals(15_800, after(100, 72, 0.9).dueMicros());
+    assertEquals(20_000, after(100, 192, 0.9).dueMicros());
   }
 
   @Test
-  void gathersATrickleOnlyWhileWritesShareEntries() {
+  void gathersATrickleOnlyWhileWritesOverlap() {
     GroupCommitWindow window = new GroupCommitWindow();
-    window.made(2, 2, 72, 0, 0);
-    window.made(1, 1, 72, 0, 10_000);
-    assertEquals(28_000, window.dueMicros());
-    window.made(1, 1, 72, 0, 200_000);
+    window.overlapped(0);
+    window.made(1, 72, 0, 10_000);
+    assertEquals(13_160, window.dueMicros());
+    window.made(1, 72, 0, 200_000);
     assertEquals(200_000, window.dueMicros());
   }
 
   @Test
-  void neverDelaysWhatAFullEntryLeftOver() {
-    GroupCommitWindow window = new GroupCommitWindow();
-    window.made(2, 2, 72, 0, 0);
-    window.made(0, 500, 72, 1, 10_000);
-    assertEquals(10_000, window.dueMicros());
+  void neverDelaysALoneWriter() {
+    GroupCommitWindow window = after(1, 72, 1);
+    window.marked();
+    assertEquals(0, window.dueMicros());
   }
 
   @Test
-  void neverDelaysALoneWriter() {
-    assertEquals(0, waitMicros(1, 72, 1));
+  void holdsAMarkForNoLongerThanItsEntryTookToSettle() {
+    assertFalse(after(100, 72, 1).holdsMark(7_000));
+    assertTrue(after(100, 72, 1).holdsMark(8_000));
+  }
+
+  @Test
+  void aMarkByItselfTakesOneTurn() {
+    GroupCommitWindow window = after(100, 72, 1);
+    window.marked();
+    window.marked();
+    assertEquals(2 * 15_800, window.dueMicros());
   }
 }
