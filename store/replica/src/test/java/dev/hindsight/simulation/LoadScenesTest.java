@@ -1,5 +1,6 @@
 package dev.hindsight.simulation;
 
+import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -55,6 +56,36 @@ class LoadScenesTest extends Scene {
 
     assertEquals(4, calls.values().stream().filter(count -> count > 8).count(), calls::toString);
     assertTrue(Plan.letters(NODES).stream().allMatch(node -> calls.getOrDefault(node, 0) >= 4));
+  }
+
+  @Test
+  void aWriteIsSentToItsOwnStoreWithItsMark() {
+    load("ABCD", 500);
+    Map<String, Integer> calls = count(LedgerRequest.KEEP);
+    for (int round = 0; round < 25; round++) {
+      List<Request> pair = List.of(send(GATEWAY, "ABCD"), send(GATEWAY, "ABCD"));
+      simulator.run(40);
+      assertAcknowledgedButFor(0, pair);
+    }
+
+    // Only half of the stores get an entry before it has settled.
+    assertTrue(sum(calls, "ghijkl") < 0.8 * sum(calls, "abcdef"), calls::toString);
+  }
+
+  private static int sum(Map<String, Integer> calls, String nodes) {
+    return Plan.letters(nodes).stream().mapToInt(node -> calls.getOrDefault(node, 0)).sum();
+  }
+
+  @Test
+  void underLoadEachEntryCarriesWritesAndTheMarkOfTheOneBefore() {
+    load("D", 500);
+    List<Request> writes = load("D", 1_000);
+    simulator.run(100);
+
+    long[] entries = writes.stream().mapToLong(write -> placeOf(write).index()).distinct().toArray();
+    LongSummaryStatistics span = Arrays.stream(entries).summaryStatistics();
+    assertTrue(entries.length > 100, span::toString);
+    assertTrue(span.getMax() - span.getMin() < 1.2 * entries.length, span::toString);
   }
 
   @ParameterizedTest

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommandSender {
   private static final int MAX_OPEN_BUNCHES = 16;
-  private static final long GAP_MICROS_PER_OPEN_BUNCH = 200;
+  private static final long GAP_MICROS_PER_CUBED_BUNCH = 4;
   private static final int MAX_COMMANDS = 20_000;
   private static final long MAX_BYTES = 64 << 20;
 
@@ -195,8 +195,9 @@ public final class CommandSender {
       return;
     }
     departing = true;
-    // Or all that may be open would leave at once, and the next would wait for a whole commit.
-    long dueMicros = sentMicros + Math.max(gapMicros, GAP_MICROS_PER_OPEN_BUNCH * openAt(route));
+    // The last few that may be open are spread out, or the next would wait for a whole commit.
+    long dueMicros =
+        sentMicros + Math.max(gapMicros, GAP_MICROS_PER_CUBED_BUNCH * Math.powExact(openAt(route), 3));
     home.afterMicros(Math.max(0, dueMicros - home.nowMicros()), this::depart);
   }
 

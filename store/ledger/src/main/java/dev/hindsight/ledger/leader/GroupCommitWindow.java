@@ -3,7 +3,7 @@ package dev.hindsight.ledger.leader;
 /**
  * The pace of entries. An entry costs each member and keeper that takes it a wake-up and a sync,
  * which is hundreds of times what a command costs. So while writes overlap, entries are spaced by a
- * gap that grows with the number of keepers, and more steeply if cores are short. A lone writer
+ * gap that grows with the numbers of keepers and gateways, and more steeply if cores are short. A lone writer
  * never waits, and no query ever does. See journal/lockstep.md.
  */
 final class GroupCommitWindow {
@@ -16,6 +16,10 @@ final class GroupCommitWindow {
 
   private static final long FULL_MICROS = 5_000;
   private static final long FULL_MICROS_PER_KEEPER = 150;
+
+  /** Each gateway gets an entry's writes as one block of the feed, and small ones pack badly. */
+  private static final long MICROS_PER_GATEWAY = 20;
+
   private static final long WIDEST_MICROS = 20_000;
   private static final long LOADED_MICROS = 100_000;
 
@@ -44,13 +48,13 @@ final class GroupCommitWindow {
   }
 
   /** Hears of an entry with so many commands. */
-  void made(int commands, int keepers, double coreUse, long nowMicros) {
+  void made(int commands, int keepers, int gateways, double coreUse, long nowMicros) {
     long spare = SPARE_MICROS + keepers * SPARE_MICROS_PER_KEEPER;
     long full = FULL_MICROS + keepers * FULL_MICROS_PER_KEEPER;
     double shortage = Math.clamp((coreUse - SPARE_USE) / (FULL_USE - SPARE_USE), 0, 1);
     gapMicros =
         commands > 1 || isLoaded(nowMicros)
-            ? Math.min(WIDEST_MICROS, spare + (long) ((full - spare) * shortage))
+            ? Math.min(WIDEST_MICROS, spare + (long) ((full - spare) * shortage) + gateways * MICROS_PER_GATEWAY)
             : 0;
     madeMicros = nowMicros;
     dueMicros = nowMicros + gapMicros;

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class GroupCommitWindowTest {
   private static GroupCommitWindow after(int commands, int keepers, double coreUse) {
     GroupCommitWindow window = new GroupCommitWindow();
-    window.made(commands, keepers, coreUse, 0);
+    window.made(commands, keepers, 0, coreUse, 0);
     return window;
   }
 
@@ -23,12 +23,19 @@ class GroupCommitWindowTest {
   }
 
   @Test
+  void widensWithGateways() {
+    GroupCommitWindow window = new GroupCommitWindow();
+    window.made(100, 72, 800, 0, 0);
+    assertEquals(19_160, window.dueMicros());
+  }
+
+  @Test
   void gathersATrickleOnlyWhileWritesOverlap() {
     GroupCommitWindow window = new GroupCommitWindow();
     window.overlapped(0);
-    window.made(1, 72, 0, 10_000);
+    window.made(1, 72, 0, 0, 10_000);
     assertEquals(13_160, window.dueMicros());
-    window.made(1, 72, 0, 200_000);
+    window.made(1, 72, 0, 0, 200_000);
     assertEquals(200_000, window.dueMicros());
   }
 
