@@ -150,6 +150,20 @@ class DictionaryTest {
   }
 
   @Test
+  void writesTellNewTermsFromTheirNeighboursInTheBuild() throws IOException {
+    List<Term> all = new ArrayList<>(terms(3000).stream().sorted().toList());
+    // So runs of new terms lie between those of the build, and at both ends.
+    List<Term> built =
+        IntStream.range(0, all.size()).filter(at -> at % 200 == 100).mapToObj(all::get).toList();
+    try (CompactStore store = build(built)) {
+      for (Term term : all) {
+        store.apply(0, ShardChange.of(List.of(), List.of(), quadsOf(List.of(term))), null);
+      }
+      assertHolds(store, all);
+    }
+  }
+
+  @Test
   void aTermThatIsWrittenWhileALoadBringsItHasOneId() throws IOException {
     List<Term> all = new ArrayList<>(terms(8000));
     Collections.shuffle(all, random);

@@ -34,6 +34,11 @@ final class WriteClock {
   /** By store, what is mixed into the digests of its regions. */
   private final long[] salts;
 
+  /** Regions that the writing thread is about to touch. */
+  private final long[] digests = new long[32];
+
+  private int digestCount;
+
   /** One that does not tell stores apart. */
   WriteClock(int bytes) {
     this(bytes, new long[Store.MAX_STORES]);
@@ -68,13 +73,36 @@ final class WriteClock {
           region -> {
             // One with both ends has its subject's digest.
             if (region.subject() == Region.ANY || region.object() == Region.ANY) {
-              touch(region, effect.store(), version);
+              gather(region.digest() ^ salts[effect.store()], version);
             }
             return false;
           };
       effect.touchesAny(effect.region(), touching);
       effect.touchesAny(Region.of(null, null, null), touching);
     }
+    touchGathered(version);
+  }
+
+  private void gather(long region, long version) {
+    if (digestCount == digests.length) {
+      touchGathered(version);
+    }
+    digests[digestCount++] = region;
+  }
+
+  private void touchGathered(long version) {
+    for (int i = 0; i < digestCount; i++) {
+      fetch(digests[i]);
+    }
+    for (int i = 0; i < digestCount; i++) {
+      touch(digests[i], version);
+    }
+    digestCount = 0;
+  }
+
+  /** Without branches between them, such reads wait for memory all at once. */
+  private void fetch(long region) {
+    long _ = slots.getOpaque(first(region)) + slots.getOpaque(first(region) + WAYS - 1);
   }
 
   void touch(Region region, int store, long version) {
@@ -95,9 +123,8 @@ final class WriteClock {
   }
 
   boolean untouchedSince(long[] regions, long version) {
-    // Without branches between them, these reads wait for memory all at once.
     for (long region : regions) {
-      long _ = slots.getOpaque(first(region)) + slots.getOpaque(first(region) + WAYS - 1);
+      fetch(region);
     }
     for (long region : regions) {
       // In this order, a write that is pushed out during the first look shows in the second.

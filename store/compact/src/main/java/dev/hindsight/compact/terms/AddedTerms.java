@@ -84,7 +84,10 @@ final class AddedTerms {
   private final AtomicReferenceArray<int[]> parts = new AtomicReferenceArray<>(1 << PART_BITS);
 
   private final int[] partSizes = new int[1 << PART_BITS];
-  private final Slice own = new Slice();
+
+  /** By slot, the bits of the hash that place it, so that a part grows without reading terms. */
+  private final char[][] homes = new char[1 << PART_BITS][];
+
   private final AtomicLong heapBytes = new AtomicLong();
   private volatile Page[] pages = {};
   private volatile int count;
@@ -139,7 +142,7 @@ final class AddedTerms {
     }
     long hash = Term.hash(array, offset, length);
     int[] slots = parts.get(partOf(hash));
-    for (int at = firstSlot(hash, slots), slot; (slot = slots[at]) != 0; at = nextSlot(at, slots)) {
+    for (int at = firstSlot((char) hash, slotOf(0, hash), slots), slot; (slot = slots[at]) != 0; at = nextSlot(at, slots)) {
       int number = (slot >>> MARK_BITS) - 1;
       if (slot == slotOf(number, hash) && number < known) {
         read(number, scratch);
@@ -192,25 +195,27 @@ final class AddedTerms {
     int[] slots = parts.get(part);
     if (4 * ++partSizes[part] > 3 * slots.length) {
       int[] more = new int[4 + 2 * slots.length];
-      for (int slot : slots) {
-        if (slot != 0) {
-          read((slot >>> MARK_BITS) - 1, own);
-          enter((slot >>> MARK_BITS) - 1, own.hash(), more);
+      char[] moreHomes = new char[more.length];
+      for (int at = 0; at < slots.length; at++) {
+        if (slots[at] != 0) {
+          enter(slots[at], homes[part][at], more, moreHomes);
         }
       }
-      heapBytes.addAndGet((long) Integer.BYTES * (more.length - slots.length));
+      heapBytes.addAndGet((long) (Integer.BYTES + Character.BYTES) * (more.length - slots.length));
       slots = more;
+      homes[part] = moreHomes;
       parts.set(part, more);
     }
-    enter(number, hash, slots);
+    enter(slotOf(number, hash), (char) hash, slots, homes[part]);
   }
 
-  private static void enter(int number, long hash, int[] slots) {
-    int at = firstSlot(hash, slots);
+  private static void enter(int slot, char home, int[] slots, char[] homes) {
+    int at = firstSlot(home, slot, slots);
     while (slots[at] != 0) {
       at = nextSlot(at, slots);
     }
-    slots[at] = slotOf(number, hash);
+    homes[at] = home;
+    slots[at] = slot;
   }
 
   private static int partOf(long hash) {
@@ -221,8 +226,10 @@ final class AddedTerms {
     return (number + 1) << MARK_BITS | (int) (hash >>> (Long.SIZE - MARK_BITS));
   }
 
-  private static int firstSlot(long hash, int[] slots) {
-    return (int) (((hash & 0xFFFF_FFFFL) * slots.length) >>> Integer.SIZE);
+  /** Only the largest parts need the four bits of the hash that a slot has itself. */
+  private static int firstSlot(char home, int slot, int[] slots) {
+    long bits = (long) home << MARK_BITS | (slot & ((1 << MARK_BITS) - 1));
+    return (int) ((bits * slots.length) >>> (Character.SIZE + MARK_BITS));
   }
 
   private static int nextSlot(int at, int[] slots) {

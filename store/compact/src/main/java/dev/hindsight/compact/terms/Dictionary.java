@@ -39,6 +39,7 @@ public final class Dictionary {
 
   // Under the lock.
   private final RecentTerms recent = new RecentTerms();
+  private final KnownGaps gaps;
   private final Slice scratch = new Slice();
 
   Dictionary(SortedRun base, Allocator allocator) {
@@ -46,6 +47,7 @@ public final class Dictionary {
     later = new LaterRuns(base.count + 1);
     sorted = new ShardView.SortedTerms(base.count);
     added = new AddedTerms(allocator);
+    gaps = new KnownGaps(base);
   }
 
   /** The terms as they are now. */
@@ -78,12 +80,28 @@ public final class Dictionary {
     if (id != 0) {
       return id;
     }
-    id = snapshot().find(term.bytes(), 0, term.bytes().length, scratch);
+    id = search(term.bytes());
     id = id == 0 && adds ? FIRST_ADDED + added.add(term) : id;
     if (id != 0) {
       recent.remember(term.bytes(), hash, id);
     }
     return id;
+  }
+
+  /** For a write, which mostly names terms that are new, or that an earlier write has added. */
+  private int search(byte[] term) {
+    int number = added.find(term, 0, term.length, added.count(), scratch);
+    if (number >= 0) {
+      return FIRST_ADDED + number;
+    }
+    if (!gaps.contains(term)) {
+      int id = findInBase(term, 0, term.length, scratch);
+      if (id != 0) {
+        return id;
+      }
+      gaps.missed(term, scratch);
+    }
+    return later.find(term, 0, term.length, scratch);
   }
 
   private int findInBase(byte[] array, int offset, int length, Slice spare) {
