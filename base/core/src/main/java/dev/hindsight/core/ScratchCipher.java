@@ -1,5 +1,6 @@
 package dev.hindsight.core;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -20,7 +21,12 @@ public final class ScratchCipher {
 
   private static final int BLOCK_BYTES = 16;
 
-  /** The JVM uses the processor's AES instructions only after many calls, however long each is. */
+  /**
+   * The JVM uses the processor's AES instructions only after many calls, however long each is. So a
+   * process takes its first steps a block at a time.
+   */
+  private static final AtomicInteger SHORT_STEPS_LEFT = new AtomicInteger(60_000);
+
   private static final int STEP_BYTES = 2 << 10;
 
   private static final String FOLDER_MARK = "-" + HexFormat.of().formatHex(random(8));
@@ -60,8 +66,9 @@ public final class ScratchCipher {
     try {
       cipher.init(Cipher.ENCRYPT_MODE, KEY, new IvParameterSpec(counter));
       cipher.update(new byte[(int) (position % BLOCK_BYTES)]);
-      for (int at = 0; at < length; at += STEP_BYTES) {
-        cipher.update(from, fromOffset + at, Math.min(STEP_BYTES, length - at), to, toOffset + at);
+      for (int at = 0, step; at < length; at += step) {
+        step = SHORT_STEPS_LEFT.get() > 0 && SHORT_STEPS_LEFT.decrementAndGet() > 0 ? BLOCK_BYTES : STEP_BYTES;
+        cipher.update(from, fromOffset + at, Math.min(step, length - at), to, toOffset + at);
       }
     } catch (GeneralSecurityException failure) {
       throw new IllegalStateException(failure);

@@ -1,5 +1,6 @@
 package dev.hindsight.rdf;
 
+import dev.hindsight.core.ByteWords;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -252,7 +253,15 @@ final class LineReader {
 
   private static int countLines(byte[] bytes, int length) {
     int lines = 0;
-    for (int at = 0; at < length; at++) {
+    int at = 0;
+    for (; length - at >= Long.BYTES; at += Long.BYTES) {
+      long word = ByteWords.get(bytes, at);
+      if (ByteWords.places(word, '\r') != 0) {
+        break;
+      }
+      lines += Long.bitCount(ByteWords.places(word, '\n'));
+    }
+    for (; at < length; at++) {
       byte unit = bytes[at];
       if (unit <= '\r'
           && (unit == '\n' || (unit == '\r' && (at + 1 == length || bytes[at + 1] != '\n')))) {

@@ -1,8 +1,12 @@
 package dev.hindsight.rdf;
 
+import dev.hindsight.core.ByteWords;
+
 /** Checks that bytes are well-formed UTF-8, however they are cut into pieces. */
 final class Utf8Check {
   static final String PROBLEM = "the text is not UTF-8; save the file in that encoding";
+
+  private static final long HIGH_BITS = 0x80 * ByteWords.EACH_BYTE;
 
   private int missing;
   private int lowest = 0x80;
@@ -12,6 +16,9 @@ final class Utf8Check {
   int firstBad(byte[] bytes, int start, int end) {
     for (int at = start; at < end; at++) {
       if (missing == 0) {
+        while (end - at >= Long.BYTES && (ByteWords.get(bytes, at) & HIGH_BITS) == 0) {
+          at += Long.BYTES;
+        }
         while (at < end && bytes[at] >= 0) {
           at++;
         }

@@ -1,5 +1,6 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.core.Term;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.FrozenSegments;
@@ -84,7 +85,10 @@ enum Impact {
     int enough =
         change.clearedGraphs().isEmpty() && mark.replaced() == null ? Write.LEAST_BULK_QUADS : 1;
     Difference difference = new Difference(before, after, enough, stopped);
-    difference.compare(change);
+    boolean isPlain = outnumbers(change, before, enough);
+    if (!isPlain) {
+      difference.compare(change);
+    }
     if (stopped.getAsBoolean()) {
       throw new InterruptedIOException("the replica is stopping");
     }
@@ -94,7 +98,21 @@ enum Impact {
         + "-"
         + shard.toKey()
         + "-"
-        + (changed < enough ? changed : Write.LEAST_BULK_QUADS);
+        + (!isPlain && changed < enough ? changed : Write.LEAST_BULK_QUADS);
+  }
+
+  /** Whether its first file has so many more quads than the shard had, as a first load has. */
+  private static boolean outnumbers(ShardChange change, ShardView before, int more)
+      throws IOException {
+    if (change.addedSegments().isEmpty()) {
+      return false;
+    }
+    List<Term> all = List.of(ShardChange.EVERY_GRAPH);
+    try (ShardView segment = FrozenSegments.ofFile(change.addedSegments().getFirst())) {
+      ShardView.Cursor quads = QuadScan.seek(segment, all);
+      long needed = QuadScan.seek(before, all).estimate() + more;
+      return quads.estimate() >= needed && quads.skipAll() >= needed;
+    }
   }
 
   /** Collects the quads that only one of two views has. */

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -143,8 +142,8 @@ public final class DegreeList {
 
   /** Takes each term once. */
   static final class Collector {
-    private final PriorityQueue<TermDegree> heaviest = new PriorityQueue<>(BY_WEIGHT.reversed());
-    private final PriorityQueue<TermDegree> sample = new PriorityQueue<>(BY_RANK.reversed());
+    private final LeastKeys heaviest = new LeastKeys(HEAVY_SIZE);
+    private final LeastKeys sample = new LeastKeys(SAMPLE_SIZE);
     private final Set<Integer> namespaces = new HashSet<>();
     private int lastNamespace;
     private long distinct;
@@ -156,27 +155,16 @@ public final class DegreeList {
         lastNamespace = namespace;
       }
       sumOfSquares += (double) degree * degree;
-      if (heaviest.size() < HEAVY_SIZE || degree > heaviest.element().degree()) {
-        offer(heaviest, HEAVY_SIZE, new TermDegree(hash, degree));
-      }
-      if (sample.size() < SAMPLE_SIZE || rank(hash) < rank(sample.element().hash())) {
-        offer(sample, SAMPLE_SIZE, new TermDegree(hash, degree));
-      }
-    }
-
-    private static void offer(PriorityQueue<TermDegree> best, int limit, TermDegree term) {
-      if (best.size() == limit) {
-        best.remove();
-      }
-      best.add(term);
+      heaviest.offer(-degree, hash, degree);
+      sample.offer(rank(hash), hash, degree);
     }
 
     DegreeList finish() {
       return new DegreeList(
           distinct,
           sumOfSquares,
-          heaviest.stream().sorted(BY_WEIGHT).toList(),
-          List.copyOf(sample),
+          heaviest.terms().stream().sorted(BY_WEIGHT).toList(),
+          sample.terms(),
           Set.copyOf(namespaces));
     }
   }

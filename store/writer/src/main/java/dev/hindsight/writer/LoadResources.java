@@ -27,6 +27,8 @@ final class LoadResources implements AutoCloseable {
   private static final long LEAST_BUILDER_BYTES = 16 << 20;
   private static final long USUAL_BUILDER_BYTES = 64 << 20;
   private static final long MOST_BUILDER_BYTES = 256 << 20;
+  private static final long MOST_HELD_BYTES = 128 << 20;
+  private static final int HEAP_PER_HELD_BYTE = 64;
   private static final String FILE_PREFIX = "load-";
 
   private final Network network;
@@ -35,6 +37,8 @@ final class LoadResources implements AutoCloseable {
   private final ExecutorService builders;
   private final ExecutorService waiters =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("load-", 0).factory());
+  private final Semaphore heldRoom =
+      new Semaphore((int) Math.min(MOST_HELD_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PER_HELD_BYTE));
   private final int runsPerLoad;
   private final Set<BulkLoad> loads = new HashSet<>();
 
@@ -68,6 +72,11 @@ final class LoadResources implements AutoCloseable {
 
   long builderBytes() {
     return builderBytes;
+  }
+
+  /** The bytes of {@link SpilledQuads} that may stay in the heap. */
+  Semaphore heldRoom() {
+    return heldRoom;
   }
 
   /** Threads that may block. Their number is bounded by that of loads and uploads. */

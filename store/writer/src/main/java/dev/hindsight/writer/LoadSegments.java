@@ -69,6 +69,8 @@ final class LoadSegments {
   private volatile Runnable wanted = () -> {};
 
   private final Set<CompletableFuture<Void>> building = ConcurrentHashMap.newKeySet();
+  private final Set<SpilledQuads> unbuilt = ConcurrentHashMap.newKeySet();
+  private volatile boolean released;
   private final AtomicInteger runs = new AtomicInteger();
   private final AtomicLong keptQuads = new AtomicLong();
   private final AtomicInteger openInlets = new AtomicInteger();
@@ -189,8 +191,12 @@ final class LoadSegments {
         if (run == null) {
           run =
               new SpilledQuads(
-                  Files.createDirectories(folder).resolve("run-" + runs.incrementAndGet()));
+                  Files.createDirectories(folder).resolve("run-" + runs.incrementAndGet()), workshop.heldRoom());
           lane.run = run;
+          unbuilt.add(run);
+          if (released) {
+            run.release();
+          }
         }
         long before = run.quads();
         run.append(block);
@@ -226,6 +232,7 @@ final class LoadSegments {
     check();
     try (SegmentBuilder builder = new SegmentBuilder(folder, workshop.builderBytes())) {
       run.drainTo(builder);
+      unbuilt.remove(run);
       return builder.finish();
     } catch (IOException cause) {
       throw new UncheckedIOException(cause);
@@ -256,6 +263,12 @@ final class LoadSegments {
 
   void awaitBuilders() {
     List.copyOf(building).forEach(CompletableFuture::join);
+  }
+
+  /** Gives back the heap of the runs that will never be built. */
+  void release() {
+    released = true;
+    unbuilt.forEach(SpilledQuads::release);
   }
 
   void fail(Throwable cause) {

@@ -1,5 +1,6 @@
 package dev.hindsight.writer;
 
+import java.util.concurrent.Semaphore;
 import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -16,7 +17,8 @@ import java.util.List;
 
 /**
  * About one segment's worth of a shard's quads, waiting in a scratch file. Spilling them keeps the
- * heap that a load needs independent of the number of shards.
+ * heap that a load needs independent of the number of shards. Blocks stay in the heap while the
+ * process has room set aside, which spares a small load the file and its encryption.
  *
  * <pre>
  * file  = block*
@@ -74,36 +76,64 @@ final class SpilledQuads {
 
   private final Path file;
   private final List<Written> blocks = new ArrayList<>();
+  private final List<byte[]> held = new ArrayList<>();
+  private final Semaphore heldRoom;
+  private boolean released;
   private long bytes;
   private long quads;
 
-  SpilledQuads(Path file) {
+  /**
+   * @param heldRoom the bytes that may stay in the heap, which all runs share
+   */
+  SpilledQuads(Path file, Semaphore heldRoom) {
     this.file = file;
+    this.heldRoom = heldRoom;
   }
 
   long quads() {
     return quads;
   }
 
-  /** Writes a block and empties it. */
-  void append(Block block) throws IOException {
-    try (RandomFile output = RandomFile.toWrite(file)) {
-      output.write(bytes, block.bytes.array(), 0, block.size());
+  /** Takes a block and empties it. */
+  synchronized void append(Block block) throws IOException {
+    if (!released && heldRoom.tryAcquire(block.size())) {
+      held.add(block.bytes.toBytes());
+    } else {
+      try (RandomFile output = RandomFile.toWrite(file)) {
+        output.write(bytes, block.bytes.array(), 0, block.size());
+      }
+      bytes += block.size();
+      blocks.add(new Written(block.size(), Checksums.of(block.bytes.array(), block.size())));
     }
-    bytes += block.size();
-    blocks.add(new Written(block.size(), Checksums.of(block.bytes.array(), block.size())));
     quads += block.quads;
     block.clear();
+  }
+
+  /** Gives back its room in the heap, and the quads that were there. */
+  synchronized void release() {
+    released = true;
+    dropHeld();
+  }
+
+  private void dropHeld() {
+    held.forEach(block -> heldRoom.release(block.length));
+    held.clear();
   }
 
   static IOException damaged(Path scratch) {
     return new IOException("the gateway's scratch file " + scratch.getFileName() + " was damaged");
   }
 
-  /** Passes every quad on, and deletes the file. */
-  void drainTo(SegmentBuilder builder) throws IOException {
-    Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
-    Slice next = new Slice();
+  /** Passes every quad on, and deletes the file. It fails once the run has been released. */
+  synchronized void drainTo(SegmentBuilder builder) throws IOException {
+    if (released) {
+      throw new IOException("the load has ended");
+    }
+    held.forEach(block -> pass(block, block.length, builder));
+    dropHeld();
+    if (blocks.isEmpty()) {
+      return;
+    }
     Slice buffer = new Slice();
     try (RandomFile open = RandomFile.toRead(file)) {
       InputStream input = open.stream();
@@ -113,16 +143,22 @@ final class SpilledQuads {
             || Checksums.of(buffer.array(), length) != written.checksum()) {
           throw damaged(file);
         }
-        for (Decoder block = new Decoder(buffer.array(), 0, length); block.hasMore(); ) {
-          for (Slice term : terms) {
-            if (block.slice(next).length() > 0) {
-              term.set(next.array(), next.offset(), next.length());
-            }
-          }
-          builder.add(terms[0], terms[1], terms[2], terms[3]);
-        }
+        pass(buffer.array(), length, builder);
       }
     }
     Files.delete(file);
+  }
+
+  private static void pass(byte[] bytes, int length, SegmentBuilder builder) {
+    Slice[] terms = {new Slice(), new Slice(), new Slice(), new Slice()};
+    Slice next = new Slice();
+    for (Decoder block = new Decoder(bytes, 0, length); block.hasMore(); ) {
+      for (Slice term : terms) {
+        if (block.slice(next).length() > 0) {
+          term.set(next.array(), next.offset(), next.length());
+        }
+      }
+      builder.add(terms[0], terms[1], terms[2], terms[3]);
+    }
   }
 }

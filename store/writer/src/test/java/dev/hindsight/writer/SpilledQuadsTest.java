@@ -1,5 +1,8 @@
 package dev.hindsight.writer;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import java.util.concurrent.Semaphore;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -19,7 +22,7 @@ class SpilledQuadsTest {
   @Test
   void everyFlippedBitAndEveryCutFailsTheLoad() throws IOException {
     Path file = folder.resolve("run");
-    SpilledQuads run = new SpilledQuads(file);
+    SpilledQuads run = new SpilledQuads(file, new Semaphore(0));
     SpilledQuads.Block block = new SpilledQuads.Block();
     for (String name : new String[] {"first", "second"}) {
       Slice term = new Slice().set(Term.iri("urn:" + name));
@@ -43,6 +46,34 @@ class SpilledQuadsTest {
     SegmentBuilder builder = builder();
     run.drainTo(builder);
     assertEquals(1, builder.finish().files().size());
+  }
+
+  @Test
+  void blocksStayInTheHeapWhileThereIsRoomAndGiveItBack() throws IOException {
+    Semaphore room = new Semaphore(60);
+    SpilledQuads built = runOf("built", room, 3);
+    assertTrue(room.availablePermits() < 60);
+    SegmentBuilder builder = builder();
+    built.drainTo(builder);
+    assertEquals(3, builder.finish().statistics().quads());
+    assertEquals(60, room.availablePermits());
+
+    SpilledQuads abandoned = runOf("abandoned", room, 1);
+    assertFalse(Files.exists(folder.resolve("abandoned")));
+    abandoned.release();
+    assertEquals(60, room.availablePermits());
+    assertThrows(IOException.class, () -> abandoned.drainTo(builder()));
+  }
+
+  private SpilledQuads runOf(String name, Semaphore room, int blocks) throws IOException {
+    SpilledQuads run = new SpilledQuads(folder.resolve(name), room);
+    SpilledQuads.Block block = new SpilledQuads.Block();
+    for (int number = 0; number < blocks; number++) {
+      Slice term = new Slice().set(Term.iri("urn:" + number));
+      block.add(term, term, term, term);
+      run.append(block);
+    }
+    return run;
   }
 
   private SegmentBuilder builder() {
