@@ -304,7 +304,14 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   CompletableFuture<Void> receive(ReplicaRequest.Upload upload) {
-    return Blocking.run(threads, () -> shelf.receive(upload));
+    return Blocking.run(
+        threads,
+        () -> {
+          shelf.receive(upload);
+          if (upload.offset() == 0) {
+            store().expectLoad();
+          }
+        });
   }
 
   Path loadFile(SegmentFile file) {

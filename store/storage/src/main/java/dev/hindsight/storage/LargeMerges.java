@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.io.IOException;
@@ -28,6 +29,8 @@ final class LargeMerges {
   private static final long LEAST_HELD_LOAD_BYTES = 1 << 20;
 
   private static final long CHECK_MILLIS = 250;
+
+  private static final AtomicInteger HELD_LOADS = new AtomicInteger();
 
   private LargeMerges() {}
 
@@ -59,8 +62,15 @@ final class LargeMerges {
             || ((TURNS.availablePermits() < AT_ONCE || TURNS.hasQueuedThreads())
                 && SegmentMemory.hasTooManyTables()))) {
       shard.checkInService();
+      HELD_LOADS.incrementAndGet();
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CHECK_MILLIS));
+      HELD_LOADS.decrementAndGet();
     }
+  }
+
+  /** Whether a load of any shard waits for merges. */
+  static boolean areAwaited() {
+    return HELD_LOADS.get() > 0;
   }
 
   /**

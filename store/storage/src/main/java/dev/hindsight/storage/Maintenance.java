@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import java.util.concurrent.locks.LockSupport;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.ErrorCode;
@@ -50,6 +51,7 @@ final class Maintenance {
   private final ReadableVersions timeline;
   private final DurableState durable;
   private final List<List<Segment>> merges = new ArrayList<>();
+  private final Growth growth = new Growth();
   private volatile @Nullable HindsightException stopped;
   private long mergesRestUntilNanos = Time.nanos();
   private long filledNanos = Time.nanos();
@@ -188,10 +190,22 @@ final class Maintenance {
 
   /** Hears that a bulk load was applied. */
   synchronized void loaded(long rows) {
-    long last = ++loads;
     loadedRows += rows;
     settling = false;
     loading = true;
+    growth.loaded(rows, durableRows(), Time.nanos());
+    settleLater();
+  }
+
+  /** Hears that a load is on its way. Until it is applied, loads have not ended. */
+  synchronized void expectLoad() {
+    if (loading) {
+      settleLater();
+    }
+  }
+
+  private void settleLater() {
+    long last = ++loads;
     CompletableFuture.delayedExecutor(
             ScaledTime.realNanos(
                 Duration.ofNanos(Math.max(SETTLED_NANOS, durableRows() * SETTLED_NANOS_PER_ROW))),
@@ -249,16 +263,23 @@ final class Maintenance {
       settling = false;
       loadedRows = 0;
     }
-    int first = MergePolicy.start(MergePolicy.candidates(candidates, loading, ratio), ratio);
+    int first = MergePolicy.start(MergePolicy.candidates(candidates, loading ? growth : null, ratio), ratio);
     List<Segment> inputs = candidates.subList(first, candidates.size());
     if (!inputs.isEmpty()) {
       merges.add(inputs);
-      Work merge = () -> merge(inputs, _ -> true);
       start(
           LargeMerges.isLarge(inputs)
-              ? () -> LargeMerges.inTurn(merge, this::checkInService)
-              : merge);
+              ? () -> LargeMerges.inTurn(() -> merge(inputs, _ -> true, rests()), this::checkInService)
+              : () -> merge(inputs, _ -> true, () -> {}));
     }
+  }
+
+  private Runnable rests() {
+    return new MergeRests(Time::nanos, Time::cpuNanos, LockSupport::parkNanos, this::isAwaited);
+  }
+
+  private synchronized boolean isAwaited() {
+    return rewriteWaits || LargeMerges.areAwaited();
   }
 
   private boolean isMerging(Segment segment) {
@@ -284,15 +305,21 @@ final class Maintenance {
       merges.add(inputs);
     }
     if (LargeMerges.isLarge(inputs)) {
-      LargeMerges.inTurn(() -> merge(inputs, subjects), this::checkInService);
+      LargeMerges.inTurn(() -> merge(inputs, subjects, () -> {}), this::checkInService);
     } else {
-      merge(inputs, subjects);
+      merge(inputs, subjects, () -> {});
     }
   }
 
-  private void merge(List<Segment> inputs, LongPredicate subjects) throws IOException {
+  private void merge(List<Segment> inputs, LongPredicate subjects, Runnable betweenSteps) throws IOException {
     try {
-      durable.merge(inputs, subjects, this::checkInService);
+      durable.merge(
+          inputs,
+          subjects,
+          () -> {
+            checkInService();
+            betweenSteps.run();
+          });
     } catch (NotWritten failure) {
       LOG.warn("A merge is put off: {}", failure.getMessage());
       synchronized (this) {

@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import org.jspecify.annotations.Nullable;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Time;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * alone.
  *
  * <p>In a long run of loads that would rewrite each row a dozen times. So while loads come, a new
- * segment rests for a time that goes with its size, unless the newer ones come to three times that.
+ * segment rests for a time that goes with its size, unless the newer ones come to five times that.
  * Small writes that fill a delta every few seconds get a {@linkplain #ratioFor lower ratio}.
  */
 final class MergePolicy {
@@ -29,7 +30,7 @@ final class MergePolicy {
   static final int SETTLING_RATIO = 128;
 
   private static final long LEAST_RESTING_ROWS = 1 << 16;
-  private static final int NEWER_PER_RESTING_ROW = 3;
+  private static final int NEWER_PER_RESTING_ROW = 5;
 
   /** About forty times what merging a row takes. */
   private static final long REST_NANOS_PER_ROW = 10_000;
@@ -43,7 +44,7 @@ final class MergePolicy {
    * What counts of a segment.
    *
    * @param hidden how many of its rows newer segments clear
-   * @param ageNanos since it was written, or the greatest long if it may not rest
+   * @param ageNanos {@linkplain Growth#ageOf of its rest}, or the greatest long if it may not rest
    */
   record Candidate(long rows, long hidden, long ageNanos) {}
 
@@ -83,10 +84,13 @@ final class MergePolicy {
     return start;
   }
 
-  static List<Candidate> candidates(List<Segment> segments, boolean loading, int ratio) {
+  /**
+   * @param loads null unless loads are coming
+   */
+  static List<Candidate> candidates(List<Segment> segments, @Nullable Growth loads, int ratio) {
     List<Candidate> candidates = new ArrayList<>();
     List<Segment> clearing = new ArrayList<>();
-    boolean mayRest = loading;
+    boolean mayRest = true;
     long newerRows = 0;
     for (Segment segment : segments.reversed()) {
       // Readers check each row against a bulk delete, until that has been merged. With too few
@@ -97,7 +101,7 @@ final class MergePolicy {
           new Candidate(
               segment.rowCount,
               clearing.isEmpty() ? 0 : hiddenRows(segment, clearing),
-              mayRest && !segment.negated ? Time.nanos() - segment.openedNanos : Long.MAX_VALUE));
+              loads != null && mayRest && !segment.negated ? loads.ageOf(segment.openedNanos, Time.nanos()) : Long.MAX_VALUE));
       if (segment.hasClears()) {
         clearing.add(segment);
       }

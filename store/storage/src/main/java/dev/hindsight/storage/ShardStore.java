@@ -175,6 +175,11 @@ public final class ShardStore implements AutoCloseable {
     }
   }
 
+  /** Hears that a load's files are arriving, so that the merge after the last load waits. */
+  public void expectLoad() {
+    maintenance.expectLoad();
+  }
+
   public boolean isPrepared(ShardChange change) {
     return loads.isPrepared(change);
   }

@@ -24,9 +24,19 @@ class MergePolicyTest {
     List<Candidate> segments = new ArrayList<>();
     long written = 0;
     int most = 0;
+    Growth growth = new Growth();
     for (int load = 0; load < LOADS; load++) {
       long passed = TimeUnit.SECONDS.toNanos(secondsBetween);
-      segments.replaceAll(each -> new Candidate(each.rows(), 0, each.ageNanos() + passed));
+      long now = load * passed;
+      growth.loaded(rowsEach, load * rowsEach, now);
+      segments.replaceAll(
+          each ->
+              new Candidate(
+                  each.rows(),
+                  0,
+                  rowsEach == LOAD_ROWS
+                      ? growth.ageOf(now - passed - each.ageNanos(), now)
+                      : each.ageNanos() + passed));
       segments.add(new Candidate(rowsEach, 0, 0));
       List<Candidate> inputs =
           segments.subList(MergePolicy.start(segments, ratio), segments.size());
@@ -52,9 +62,23 @@ class MergePolicyTest {
   void aQuickRunOfLoadsRewritesEachRowAFewTimes() {
     for (long seconds : new long[] {0, 2, 10}) {
       Outcome outcome = load(seconds);
-      assertTrue(outcome.rewrites < 6, outcome::toString);
+      assertTrue(outcome.rewrites < 3, outcome::toString);
       assertTrue(outcome.mostSegments <= 12, outcome::toString);
     }
+  }
+
+  @Test
+  void segmentsGoOnRestingWhileLoadsGrowTheShardQuickly() {
+    Growth growth = new Growth();
+    growth.loaded(LOAD_ROWS, 7 * LOAD_ROWS, 0);
+    growth.loaded(LOAD_ROWS, 8 * LOAD_ROWS, 1_000);
+    assertEquals(500, growth.ageOf(0, 1_500));
+    assertEquals(100, growth.ageOf(1_400, 1_500));
+
+    growth.loaded(LOAD_ROWS, 9 * LOAD_ROWS, 2_000);
+    assertEquals(1_500, growth.ageOf(0, 2_500));
+    growth.loaded(LOAD_ROWS, 10 * LOAD_ROWS, 3_000);
+    assertEquals(500, growth.ageOf(0, 3_500));
   }
 
   @Test
