@@ -45,6 +45,8 @@ final class Replica {
   /** Fewer cost less if each fetches its commits than if every commit is delivered at once. */
   private static final int MANY_READS_PER_TICK = 16;
 
+  private static final long BACKLOG_POLL_MILLIS = 200;
+
   private final ReplicaContext world;
   private final int shard;
   private final ShardDisk disk;
@@ -308,7 +310,8 @@ final class Replica {
   }
 
   private CompletableFuture<Void> hold(ReplicaRequest.Stage request) {
-    if (state != State.SERVING || !hasApplied(waits.overdue())) {
+    boolean isLoad = request.batch().hasFiles();
+    if (state != State.SERVING || !(hasApplied(waits.overdue()) || (isLoad && hasBacklog()))) {
       throw notReady();
     }
     if (pendingCommits.isFull()) {
@@ -319,7 +322,24 @@ final class Replica {
     CompletableFuture<Void> held = disk.stage(request.id(), request.batch(), catchUp.peers());
     disk.sync();
     catchUp.advance(false);
-    return held;
+    return isLoad ? held.thenCompose(_ -> endOfBacklog(new CompletableFuture<>())) : held;
+  }
+
+  /** Whether it is late only because earlier commits take long. A load then waits its turn. */
+  private boolean hasBacklog() {
+    return state == State.SERVING && !hasApplied(waits.overdue()) && catchUp.isBusy();
+  }
+
+  private CompletableFuture<Void> endOfBacklog(CompletableFuture<Void> end) {
+    serial.execute(
+        () -> {
+          if (hasBacklog()) {
+            world.timers().afterMillis(BACKLOG_POLL_MILLIS, () -> endOfBacklog(end));
+          } else {
+            end.complete(null);
+          }
+        });
+    return end;
   }
 
   /** Gives the incarnation, once this commit is applied and that is durable. */

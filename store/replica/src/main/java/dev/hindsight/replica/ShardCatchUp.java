@@ -114,6 +114,11 @@ final class ShardCatchUp {
     return carriedBytes;
   }
 
+  /** Whether it is at work on a commit or a copy that takes a while. */
+  boolean isBusy() {
+    return diskBusy;
+  }
+
   void stop() {
     stopped = true;
   }

@@ -123,7 +123,9 @@ final class SimulatedDisk implements ShardDisk {
   @Override
   public CompletableFuture<Void> stage(WriteId id, WritePart batch, List<String> peers) {
     unsynced.add(new LogEntry.Staged(id, batch));
-    return sync();
+    return batch.hasFiles()
+        ? sync().thenRunAsync(() -> {}, task -> host.afterMicros(1_000 * node.preparingMillis, task))
+        : sync();
   }
 
   @Override
@@ -141,6 +143,10 @@ final class SimulatedDisk implements ShardDisk {
           data.add(commit);
           unsynced.add(new LogEntry.Applied(commit));
         };
+    if (commit.batch().hasFiles()) {
+      return CompletableFuture.runAsync(
+          apply, task -> host.afterMicros(1_000 * node.applyingMillis, task));
+    }
     return CompletableFuture.runAsync(
         apply, node.random().nextInt(8) == 0 ? host::soon : Runnable::run);
   }

@@ -113,6 +113,11 @@ public final class SimulatedNode implements Replicas {
   /** Hears of each commit that is applied, with the microseconds that it waited for the disk. */
   public LongConsumer onApplied = _ -> {};
 
+  /** How long its disk takes to prepare a load, and then to apply it. */
+  public long preparingMillis;
+
+  public long applyingMillis;
+
   private final World world;
   private final String name;
   private final Map<Integer, SimulatedShard> shards = new TreeMap<>();

@@ -1,5 +1,8 @@
 package dev.hindsight.simulation;
 
+import dev.hindsight.writer.SimulatedLoads;
+import dev.hindsight.writer.Committer;
+import java.util.function.BiFunction;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Shard;
@@ -83,10 +86,26 @@ final class Clients {
   }
 
   CompletableFuture<Long> send(String gateway, Request request) {
+    return send(gateway, request, Committer::commit);
+  }
+
+  /** Sends a write as a bulk load, with a file for its shard. */
+  Request load(String gateway, Shard shard) {
+    String name = "w" + requests.size();
+    Request request =
+        Request.of(name, cluster.layout(), List.of(shard))
+            .with(write -> write.withIdempotencyKey(name));
+    requests.add(request);
+    send(gateway, request, (committer, write) -> SimulatedLoads.commit(committer, write, shard));
+    return request;
+  }
+
+  private CompletableFuture<Long> send(
+      String gateway, Request request, BiFunction<Committer, Write, CompletableFuture<Long>> way) {
     timesSent.merge(request.name(), 1, Integer::sum);
     Written first = chronicle.newest().writes.get(request.name());
     boolean gone = first != null && chronicle.newest().hasDroppedAStoreOf(first);
-    CompletableFuture<Long> answer = cluster.gateway(gateway).committer().commit(request.write());
+    CompletableFuture<Long> answer = way.apply(cluster.gateway(gateway).committer(), request.write());
     request.tries().add(answer);
     answer.thenAccept(
         version -> {

@@ -91,6 +91,9 @@ final class Attempt {
   private boolean admitted;
   private int rounds;
 
+  /** Whether it has files, which voters stage only while they keep up, or are at work to. */
+  private boolean stagesFiles;
+
   /**
    * The history that has ruled out an earlier round. A forced start may leave that ruling behind.
    */
@@ -135,6 +138,12 @@ final class Attempt {
   /** The time that a load has lost to a change of the layout is no sign of a store that is down. */
   private void renewPatience() {
     deadlineMillis = Math.min(timers.nowMillis() + patienceMillis, lastDeadlineMillis);
+  }
+
+  /** A silent voter is found out soon, so in most of a long round the voters were at work. */
+  private void excuse(long roundMillis) {
+    deadlineMillis =
+        Math.min(deadlineMillis + Math.max(0, roundMillis - ANSWER_MILLIS), lastDeadlineMillis);
   }
 
   /**
@@ -255,6 +264,8 @@ final class Attempt {
 
   private void stage(SplitWrite split, WriteId id, Catalog catalog, List<ShardBatch> carried) {
     Staging staging = new Staging(shared.network, timers, split, id, limits());
+    stagesFiles = split.parts().stream().anyMatch(part -> part.batch().hasFiles());
+    long beganMillis = timers.nowMillis();
     CompletableFuture<List<Holder>> staged = staging.start();
     List<ShardBatch> files = split.files();
     if (!files.isEmpty()) {
@@ -278,6 +289,9 @@ final class Attempt {
                 submit(new Round(staging, catalog, command));
               } else {
                 staging.discard();
+                if (stagesFiles) {
+                  excuse(timers.nowMillis() - beganMillis);
+                }
                 retry(HindsightException.of(failure));
               }
             });
@@ -406,6 +420,9 @@ final class Attempt {
         Runnable again = () -> submit(round);
         if (isCancelled() || !(outwaits(outcome, again) || offersAgain(down, again))) {
           round.discard();
+          if (stagesFiles && isRefusal(outcome, Outcome.Reason.LATE)) {
+            renewPatience();
+          }
           retry(down);
         }
       }
@@ -417,6 +434,9 @@ final class Attempt {
           rounds = 0;
         } else if (reason == Outcome.Reason.GRAPH_HOME || reason == Outcome.Reason.ABORTED) {
           raceAgain();
+        } else if (reason == Outcome.Reason.EXPIRED && stagesFiles) {
+          // Its voters took long, and have it prepared now.
+          renewPatience();
         }
         if (reason != Outcome.Reason.EXPIRED) {
           refusedIn = round.catalog.timeline();

@@ -40,6 +40,7 @@ public final class BulkLoad {
 
   private final LoadResources workshop;
   private final Committer committer;
+  private final Catalog began;
   private final Write rest;
   private final LoadGraphs graphs;
   private final AnnouncedGraphs announced;
@@ -63,6 +64,7 @@ public final class BulkLoad {
     this.workshop = workshop;
     this.committer = committer;
     this.rest = rest;
+    began = catalog;
     graphs = new LoadGraphs(claims, catalog, rest);
     announced = new AnnouncedGraphs(id);
     uploads =
@@ -167,6 +169,8 @@ public final class BulkLoad {
               committer.catalogs().awaitLayout();
               uploads.follow(committer.catalogs().layout());
               uploads.awaitStragglers();
+              // So a voter is never further behind than the loads that run side by side.
+              committer.laggingVoters.await(began, uploads.largeShards(began.layout()), uploads::mayWait).join();
               return finished;
             },
             workshop.waiters())
@@ -255,6 +259,7 @@ public final class BulkLoad {
                 uploads.stop();
               }
               segments.awaitBuilders();
+              segments.release();
               uploads.settled().join();
               if (neverCommits) {
                 uploads.tell(false);

@@ -34,6 +34,7 @@ public final class Committer {
   final WritesInFlight admission = new WritesInFlight();
   final KnownCatalog catalogs;
   final LoadThrottle brake;
+  final LaggingVoters laggingVoters;
   final Acknowledgements acknowledgements;
   private final long origin;
   private final AtomicLong sequence = new AtomicLong();
@@ -48,6 +49,7 @@ public final class Committer {
     this.origin = origin;
     catalogs = new KnownCatalog(ledger, timers);
     brake = new LoadThrottle(catalogs, timers);
+    laggingVoters = new LaggingVoters(network, timers, slowVoters);
     acknowledgements = new Acknowledgements(network, ledger, timers, slowVoters);
   }
 

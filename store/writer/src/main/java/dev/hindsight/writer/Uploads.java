@@ -52,6 +52,7 @@ final class Uploads {
   private static final long STRAGGLER_MILLIS = 250;
   private static final long CHUNK_MILLIS = 30_000;
   private static final long RETRY_MILLIS = 200;
+  private static final long LARGE_BYTES = 1 << 20;
 
   /** A node with this many files on their way is behind, and gets no more for now. */
   private static final int MAX_FILES_PER_NODE = 48;
@@ -429,6 +430,18 @@ final class Uploads {
                 && !slowVoters.isSilent(transfer.node);
     ended(awaited).completeOnTimeout(null, STRAGGLER_MILLIS, TimeUnit.MILLISECONDS).join();
     unfinished.stream().map(Transfer::node).forEach(slowVoters::fellSilent);
+  }
+
+  /** The shards that get so much that their replicas could fall behind over such loads. */
+  List<Shard> largeShards(Layout layout) {
+    return sent.entrySet().stream()
+        .filter(each -> each.getKey() < layout.shards().size())
+        .filter(
+            each ->
+                each.getValue().stream().mapToLong(segment -> segment.file.length()).sum()
+                    >= LARGE_BYTES)
+        .map(each -> layout.shard(each.getKey()))
+        .toList();
   }
 
   /** Completes when every transfer so far has ended, well or not. */
