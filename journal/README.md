@@ -92,6 +92,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Storage layout](storage-layout.md) | A shard is layers of write-once segments, with a hashed dictionary and bitmaps that find keys. |
 | [Checked reads](checked-reads.md) | Data is read from private copies or checksummed pages, and never mapped. |
 | [Long loads](long-loads.md) | While loads come, a new segment rests for a time that goes with its size. |
+| [Loads at the replicas' pace](paced-loads.md) | Loads wait for the slowest voter that gets ahead, segments rest while a shard grows quickly, and large merges rest when others want the core. |
 | [Prepared loads](prepared-loads.md) | A load's terms are linked before it commits, so applying it stalls nothing. |
 | [Wide loads](wide-loads.md) | A load with very many graphs or predicates declares their names first. |
 | [Many graphs](many-graphs.md) | The catalog keeps names while they fit, then prefixes. Segments index each graph by blocks of rows. |
@@ -99,6 +100,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [What the kept log costs](kept-log-cost.md) | With 72 keepers on one machine the peak is 1 to 9% lower. Keepers take new images at different times, and senders space their bunches. |
 | [Waking fewer nodes for a write](write-wake-ups.md) | With 80 JVMs a write costs wake-ups, not work. A busy leader calls only those whom an entry waits for, batches the rest, and deflates entries. 0.4 ms with a p50 of 12 ms is out of reach in that layout. |
 | [A tick that follows the load](tick-by-load.md) | A small cluster gathers writes for 16 ms while its cores are idle, and for 40 while they are busy. |
+| [Entries in lockstep](lockstep.md) | An entry leaves once the last has settled, and carries its mark. A gap that grows with keepers and busy cores replaces the tick. |
 | [Salvage](salvage.md) | Idempotency keys follow their writes, before the load ends the fence. |
 | [Earlier releases' ledgers](ledger-migration.md) | Their logs are replayed, read-only, into today's state, and a majority of their members must vouch for the one that is taken. |
 | [Backup](backup.md) | A backup is one streamed export, not copies of files. |

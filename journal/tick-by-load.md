@@ -1,5 +1,7 @@
 # A tick that follows the load
 
+*Superseded by [entries in lockstep](lockstep.md).*
+
 ## The problem
 
 The [tick](write-wake-ups.md) was 16 ms in any small cluster. With `hostile` filling four cores, on three nodes, the 450 writes a second took about 110 of a query's 361 µs. Raft's threads were most of that, and their cost is for each entry, whatever it holds.

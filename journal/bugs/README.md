@@ -15,7 +15,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A signed-on writer cannot finish a long load](signed-on-writer-cannot-finish-a-long-load.md)
 - [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
 - [A serving copy that loads outgrow passes its limit by over a tenth](outgrown-copy-passes-its-slack.md)
-- [Loads outrun their replicas, and fail](loads-outrun-their-replicas.md)
 - [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
 - [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
 - [A join on computed text with no ASCII letter or digit fails at an endpoint's cap](service-computed-key-without-ascii-fails-at-a-cap.md)
@@ -847,6 +846,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A cancelled load commits when its store returns](cancelled-load-commits-later.md)
 - [Deleted predicates filled the catalog for good](deleted-names-fill-the-catalog.md)
 - [A failed load of very many graphs kept the prefixes that it had claimed](failed-load-claims-prefixes.md)
+- [Loads outrun their replicas, and fail](loads-outrun-their-replicas.md)
 - [Shards had two numbers, and stopping nodes logged errors](misleading-messages.md)
 
 ### `verify/bench`

@@ -1,6 +1,5 @@
 package dev.hindsight.core;
 
-import java.util.zip.CRC32C;
 import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
@@ -16,6 +15,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,12 +1,12 @@
 package dev.hindsight.core;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.crypto.Cipher;
 import javax.crypto.spec.IvParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
@@ -67,7 +67,10 @@ public final class ScratchCipher {
       cipher.init(Cipher.ENCRYPT_MODE, KEY, new IvParameterSpec(counter));
       cipher.update(new byte[(int) (position % BLOCK_BYTES)]);
       for (int at = 0, step; at < length; at += step) {
-        step = SHORT_STEPS_LEFT.get() > 0 && SHORT_STEPS_LEFT.decrementAndGet() > 0 ? BLOCK_BYTES : STEP_BYTES;
+        step =
+            SHORT_STEPS_LEFT.get() > 0 && SHORT_STEPS_LEFT.decrementAndGet() > 0
+                ? BLOCK_BYTES
+                : STEP_BYTES;
         cipher.update(from, fromOffset + at, Math.min(step, length - at), to, toOffset + at);
       }
     } catch (GeneralSecurityException failure) {

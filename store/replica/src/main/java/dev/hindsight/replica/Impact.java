@@ -1,8 +1,8 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.Term;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import dev.hindsight.storage.FrozenSegments;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardView;

@@ -1,14 +1,14 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.core.ScaledTime;
-import java.time.Duration;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.core.ScaledTime;
 import dev.hindsight.storage.ShardStore;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -124,7 +124,8 @@ final class SimulatedDisk implements ShardDisk {
   public CompletableFuture<Void> stage(WriteId id, WritePart batch, List<String> peers) {
     unsynced.add(new LogEntry.Staged(id, batch));
     return batch.hasFiles()
-        ? sync().thenRunAsync(() -> {}, task -> host.afterMicros(1_000 * node.preparingMillis, task))
+        ? sync()
+            .thenRunAsync(() -> {}, task -> host.afterMicros(1_000 * node.preparingMillis, task))
         : sync();
   }
 

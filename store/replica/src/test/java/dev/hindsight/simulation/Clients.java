@@ -1,8 +1,5 @@
 package dev.hindsight.simulation;
 
-import dev.hindsight.writer.SimulatedLoads;
-import dev.hindsight.writer.Committer;
-import java.util.function.BiFunction;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Shard;
@@ -19,6 +16,8 @@ import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.keeper.KeeperMetadata;
 import dev.hindsight.ledger.log.Lineage;
 import dev.hindsight.simulation.Branch.Written;
+import dev.hindsight.writer.Committer;
+import dev.hindsight.writer.SimulatedLoads;
 import dev.hindsight.writer.Write;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -105,7 +105,8 @@ final class Clients {
     timesSent.merge(request.name(), 1, Integer::sum);
     Written first = chronicle.newest().writes.get(request.name());
     boolean gone = first != null && chronicle.newest().hasDroppedAStoreOf(first);
-    CompletableFuture<Long> answer = way.apply(cluster.gateway(gateway).committer(), request.write());
+    CompletableFuture<Long> answer =
+        way.apply(cluster.gateway(gateway).committer(), request.write());
     request.tries().add(answer);
     answer.thenAccept(
         version -> {

@@ -1,11 +1,11 @@
 package dev.hindsight.simulation;
 
-import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -82,7 +82,8 @@ class LoadScenesTest extends Scene {
     List<Request> writes = load("D", 1_000);
     simulator.run(100);
 
-    long[] entries = writes.stream().mapToLong(write -> placeOf(write).index()).distinct().toArray();
+    long[] entries =
+        writes.stream().mapToLong(write -> placeOf(write).index()).distinct().toArray();
     LongSummaryStatistics span = Arrays.stream(entries).summaryStatistics();
     assertTrue(entries.length > 100, span::toString);
     assertTrue(span.getMax() - span.getMin() < 1.2 * entries.length, span::toString);

@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import java.util.concurrent.TimeUnit;
+
 /**
  * When loads last grew a shard by an eighth. While that keeps happening, whatever is merged will
  * soon be merged again, so segments go on resting. No trickle can keep it up. Not thread-safe.

@@ -1,6 +1,5 @@
 package dev.hindsight.storage;
 
-import java.util.concurrent.locks.LockSupport;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.ErrorCode;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -263,13 +263,16 @@ final class Maintenance {
       settling = false;
       loadedRows = 0;
     }
-    int first = MergePolicy.start(MergePolicy.candidates(candidates, loading ? growth : null, ratio), ratio);
+    int first =
+        MergePolicy.start(
+            MergePolicy.candidates(candidates, loading ? growth : null, ratio), ratio);
     List<Segment> inputs = candidates.subList(first, candidates.size());
     if (!inputs.isEmpty()) {
       merges.add(inputs);
       start(
           LargeMerges.isLarge(inputs)
-              ? () -> LargeMerges.inTurn(() -> merge(inputs, _ -> true, rests()), this::checkInService)
+              ? () ->
+                  LargeMerges.inTurn(() -> merge(inputs, _ -> true, rests()), this::checkInService)
               : () -> merge(inputs, _ -> true, () -> {}));
     }
   }
@@ -311,7 +314,8 @@ final class Maintenance {
     }
   }
 
-  private void merge(List<Segment> inputs, LongPredicate subjects, Runnable betweenSteps) throws IOException {
+  private void merge(List<Segment> inputs, LongPredicate subjects, Runnable betweenSteps)
+      throws IOException {
     try {
       durable.merge(
           inputs,

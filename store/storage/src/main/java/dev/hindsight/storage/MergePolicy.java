@@ -1,11 +1,11 @@
 package dev.hindsight.storage;
 
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Time;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses what to merge. A segment is rewritten only once the newer ones, and its own cleared rows,
@@ -101,7 +101,9 @@ final class MergePolicy {
           new Candidate(
               segment.rowCount,
               clearing.isEmpty() ? 0 : hiddenRows(segment, clearing),
-              loads != null && mayRest && !segment.negated ? loads.ageOf(segment.openedNanos, Time.nanos()) : Long.MAX_VALUE));
+              loads != null && mayRest && !segment.negated
+                  ? loads.ageOf(segment.openedNanos, Time.nanos())
+                  : Long.MAX_VALUE));
       if (segment.hasClears()) {
         clearing.add(segment);
       }

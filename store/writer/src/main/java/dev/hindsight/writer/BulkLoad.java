@@ -170,7 +170,10 @@ public final class BulkLoad {
               uploads.follow(committer.catalogs().layout());
               uploads.awaitStragglers();
               // So a voter is never further behind than the loads that run side by side.
-              committer.laggingVoters.await(began, uploads.largeShards(began.layout()), uploads::mayWait).join();
+              committer
+                  .laggingVoters
+                  .await(began, uploads.largeShards(began.layout()), uploads::mayWait)
+                  .join();
               return finished;
             },
             workshop.waiters())

@@ -59,7 +59,8 @@ public final class Committer {
   }
 
   /** Commits such a write for a caller that has so much time left, and waits for its syncs. */
-  CompletableFuture<Long> commit(Write write, long leftMillis, Consumer<CompletableFuture<?>> syncs) {
+  CompletableFuture<Long> commit(
+      Write write, long leftMillis, Consumer<CompletableFuture<?>> syncs) {
     return attemptOf(write, Math.min(leftMillis, ANSWER_MILLIS)).handingOver(syncs).start();
   }
 

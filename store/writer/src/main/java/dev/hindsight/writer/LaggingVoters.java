@@ -42,11 +42,13 @@ final class LaggingVoters {
    * Completes once the voters of some shards have applied what a catalog has, or are no longer
    * worth waiting for. It never fails.
    */
-  CompletableFuture<Void> await(Catalog catalog, Collection<Shard> shards, BooleanSupplier mayWait) {
+  CompletableFuture<Void> await(
+      Catalog catalog, Collection<Shard> shards, BooleanSupplier mayWait) {
     return CompletableFuture.allOf(
         shards.stream()
             .flatMap(shard -> shard.voters().stream().map(node -> new Voter(node, shard.id())))
-            .filter(voter -> catalog.lastCommit(voter.shard) > 0 && !slowVoters.isSilent(voter.node))
+            .filter(
+                voter -> catalog.lastCommit(voter.shard) > 0 && !slowVoters.isSilent(voter.node))
             .map(
                 voter -> {
                   CompletableFuture<Boolean> over = new CompletableFuture<>();
@@ -60,7 +62,10 @@ final class LaggingVoters {
       Voter voter, long commit, BooleanSupplier mayWait, CompletableFuture<Boolean> over) {
     network
         .call(
-            voter.node, Service.REPLICA, new ReplicaRequest.Probe().encode(voter.shard), ANSWER_MILLIS)
+            voter.node,
+            Service.REPLICA,
+            new ReplicaRequest.Probe().encode(voter.shard),
+            ANSWER_MILLIS)
         .thenApply(reply -> isCatchingUp(voter, new Decoder(reply).number(), commit))
         .whenComplete(
             (catchingUp, failure) -> {

@@ -38,7 +38,8 @@ final class LoadResources implements AutoCloseable {
   private final ExecutorService waiters =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("load-", 0).factory());
   private final Semaphore heldRoom =
-      new Semaphore((int) Math.min(MOST_HELD_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PER_HELD_BYTE));
+      new Semaphore(
+          (int) Math.min(MOST_HELD_BYTES, Runtime.getRuntime().maxMemory() / HEAP_PER_HELD_BYTE));
   private final int runsPerLoad;
   private final Set<BulkLoad> loads = new HashSet<>();
 

@@ -191,7 +191,8 @@ final class LoadSegments {
         if (run == null) {
           run =
               new SpilledQuads(
-                  Files.createDirectories(folder).resolve("run-" + runs.incrementAndGet()), workshop.heldRoom());
+                  Files.createDirectories(folder).resolve("run-" + runs.incrementAndGet()),
+                  workshop.heldRoom());
           lane.run = run;
           unbuilt.add(run);
           if (released) {

@@ -1,6 +1,5 @@
 package dev.hindsight.writer;
 
-import java.util.concurrent.Semaphore;
 import dev.hindsight.core.Checksums;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Semaphore;
 
 /**
  * About one segment's worth of a shard's quads, waiting in a scratch file. Spilling them keeps the

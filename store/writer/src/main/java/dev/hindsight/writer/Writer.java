@@ -1,6 +1,5 @@
 package dev.hindsight.writer;
 
-import java.util.function.Consumer;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Writes to a cluster. One writer serves a whole process and all its threads. */
@@ -68,7 +68,8 @@ public final class Writer implements AutoCloseable {
    *
    * @param syncs is given what must complete before a client hears the version
    */
-  public CompletableFuture<Long> write(Write write, long leftMillis, Consumer<CompletableFuture<?>> syncs) {
+  public CompletableFuture<Long> write(
+      Write write, long leftMillis, Consumer<CompletableFuture<?>> syncs) {
     return write(write, small -> committer.commit(small, leftMillis, syncs));
   }
 

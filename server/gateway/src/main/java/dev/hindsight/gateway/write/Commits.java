@@ -254,7 +254,14 @@ public final class Commits {
     CommitDelay delay = call.backend().admission().writes().delay();
     delay.began(call, Time.nanos());
     try {
-      return decide(() -> call.backend().writer().write(whole, call.deadline().remainingMillis(), call.exchange().response()::holdUntil));
+      return decide(
+          () ->
+              call.backend()
+                  .writer()
+                  .write(
+                      whole,
+                      call.deadline().remainingMillis(),
+                      call.exchange().response()::holdUntil));
     } finally {
       delay.ended(call, Time.nanos());
     }

@@ -142,7 +142,9 @@ final class AddedTerms {
     }
     long hash = Term.hash(array, offset, length);
     int[] slots = parts.get(partOf(hash));
-    for (int at = firstSlot((char) hash, slotOf(0, hash), slots), slot; (slot = slots[at]) != 0; at = nextSlot(at, slots)) {
+    for (int at = firstSlot((char) hash, slotOf(0, hash), slots), slot;
+        (slot = slots[at]) != 0;
+        at = nextSlot(at, slots)) {
       int number = (slot >>> MARK_BITS) - 1;
       if (slot == slotOf(number, hash) && number < known) {
         read(number, scratch);

@@ -197,7 +197,8 @@ public final class CommandSender {
     departing = true;
     // The last few that may be open are spread out, or the next would wait for a whole commit.
     long dueMicros =
-        sentMicros + Math.max(gapMicros, GAP_MICROS_PER_CUBED_BUNCH * Math.powExact(openAt(route), 3));
+        sentMicros
+            + Math.max(gapMicros, GAP_MICROS_PER_CUBED_BUNCH * Math.powExact(openAt(route), 3));
     home.afterMicros(Math.max(0, dueMicros - home.nowMicros()), this::depart);
   }
 

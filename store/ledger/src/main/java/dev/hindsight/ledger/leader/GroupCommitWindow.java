@@ -3,8 +3,8 @@ package dev.hindsight.ledger.leader;
 /**
  * The pace of entries. An entry costs each member and keeper that takes it a wake-up and a sync,
  * which is hundreds of times what a command costs. So while writes overlap, entries are spaced by a
- * gap that grows with the numbers of keepers and gateways, and more steeply if cores are short. A lone writer
- * never waits, and no query ever does. See journal/lockstep.md.
+ * gap that grows with the numbers of keepers and gateways, and more steeply if cores are short. A
+ * lone writer never waits, and no query ever does. See journal/lockstep.md.
  */
 final class GroupCommitWindow {
   /** Under load, so long at most a node goes without what nobody waits for it to have. */
@@ -54,7 +54,9 @@ final class GroupCommitWindow {
     double shortage = Math.clamp((coreUse - SPARE_USE) / (FULL_USE - SPARE_USE), 0, 1);
     gapMicros =
         commands > 1 || isLoaded(nowMicros)
-            ? Math.min(WIDEST_MICROS, spare + (long) ((full - spare) * shortage) + gateways * MICROS_PER_GATEWAY)
+            ? Math.min(
+                WIDEST_MICROS,
+                spare + (long) ((full - spare) * shortage) + gateways * MICROS_PER_GATEWAY)
             : 0;
     madeMicros = nowMicros;
     dueMicros = nowMicros + gapMicros;

@@ -1,6 +1,5 @@
 package dev.hindsight.ledger.leader;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -28,6 +27,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's {@link KeptLog} in one era, as Raft drives it. One thread at a time gives it entries;

@@ -114,7 +114,12 @@ final class Proposer {
     long dueMicros = dueMicros(!markIsDue && view.firstDue() <= view.lastIndex());
     if (nowMicros >= dueMicros) {
       List<Waiting> batch = nextBatch();
-      window.made(batch.size(), keepers, context.safeguards().gateways().size(), context.home().coreUse(), nowMicros);
+      window.made(
+          batch.size(),
+          keepers,
+          context.safeguards().gateways().size(),
+          context.home().coreUse(),
+          nowMicros);
       commit(batch, view.layout(), settled);
     } else if (nextEntry != null
         || (markIsDue && (queue.isEmpty() || !window.holdsMark(nowMicros)))) {

@@ -1,7 +1,5 @@
 package dev.hindsight.ledger.raft;
 
-import org.jspecify.annotations.Nullable;
-import java.io.File;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.Decoder;
@@ -15,6 +13,7 @@ import dev.hindsight.core.SealedFile;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LedgerState;
+import java.io.File;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -36,6 +35,7 @@ import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a member keeps on disk.
@@ -300,7 +300,10 @@ final class MemberFolder implements AutoCloseable {
         syncedNames = names;
       }
       List<String> open = Stream.of(names).filter(name -> name.matches(OPEN_LOG)).toList();
-      openLog = open.size() == 1 && logFolders.size() == 1 ? folder.resolve(open.getFirst()).toFile() : null;
+      openLog =
+          open.size() == 1 && logFolders.size() == 1
+              ? folder.resolve(open.getFirst()).toFile()
+              : null;
     }
   }
 

@@ -19,6 +19,7 @@ import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.ledger.client.GatewayWitness;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.member.Member;
@@ -49,8 +50,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A cluster inside the test's process: stores a and b, each on one node, and any gateways. */
 final class SmallCluster implements AutoCloseable {
@@ -82,6 +85,9 @@ final class SmallCluster implements AutoCloseable {
 
   /** How queries reach the shards of later replicas. */
   UnaryOperator<ShardViews> toShards = UnaryOperator.identity();
+
+  /** What later gateways keep their high-water marks with, if anything. */
+  Function<Network, @Nullable GatewayWitness> witness = _ -> null;
 
   /** Which of the ledger's own requests get through. */
   volatile LocalNetworks.Filter fromLedger = (_, _, _) -> true;
@@ -313,7 +319,9 @@ final class SmallCluster implements AutoCloseable {
             Gateway.start(
                 settings,
                 network,
-                keep(RemoteLedger.connect(toLedger.apply(network), HUB)),
+                keep(
+                    RemoteLedger.connect(
+                        toLedger.apply(network), HUB, List.of(), witness.apply(network))),
                 HUB,
                 all,
                 new OnlyHub()));
