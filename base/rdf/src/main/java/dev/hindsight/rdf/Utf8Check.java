@@ -6,7 +6,7 @@ import dev.hindsight.core.ByteWords;
 final class Utf8Check {
   static final String PROBLEM = "the text is not UTF-8; save the file in that encoding";
 
-  private static final long HIGH_BITS = 0x80 * ByteWords.EACH_BYTE;
+  private static final long HIGH_BITS = ByteWords.EACH_BYTE << 7;
 
   private int missing;
   private int lowest = 0x80;
