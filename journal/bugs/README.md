@@ -126,6 +126,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A query that was let in starved once it had computed for half a second](admitted-query-starves-past-half-a-second.md)
 - [A burst of heavy queries gets light ones refused](heavy-burst-refuses-light-queries.md)
+- [A run that moved to another loop forgot its wait](moved-run-forgets-its-wait.md)
 - [A client's look-ups were refused while one of its scans was late](look-ups-refused-for-a-late-scan.md)
 - [Nodes of 0.2.0 would have joined this release](releases-mix-in-one-cluster.md)
 - [A query with short steps starved beside work with long ones](short-steps-starve-beside-long-ones.md)

@@ -274,15 +274,17 @@ public final class Fiber extends Continuation {
   }
 
   /** What decides a fiber's turns, for another that carries on its work. */
-  record Standing(long chargedNanos, boolean isLong, boolean isHastened, Pace pace) {}
+  record Standing(
+      long chargedNanos, long queuedNanos, boolean isLong, boolean isHastened, Pace pace) {}
 
   Standing standing() {
-    return new Standing(computingNanos(), isLong, isHastened, pace);
+    return new Standing(computingNanos(), queuedNanos, isLong, isHastened, pace);
   }
 
   /** Counts the time that the other has added as its own. Their client has been charged with it. */
   void goOnFrom(Standing other) {
     elsewhereNanos += Math.max(0, other.chargedNanos - computingNanos());
+    queuedNanos = Math.max(queuedNanos, other.queuedNanos);
     isLong = other.isLong;
     isHastened = other.isHastened;
     pace = other.pace;

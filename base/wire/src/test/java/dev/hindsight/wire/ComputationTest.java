@@ -91,6 +91,33 @@ class ComputationTest {
   }
 
   @Test
+  void theGuestsWaitForItsClientsLimitCountsAsTheCallers() {
+    occupy();
+    CpuAccount client = new CpuAccount();
+    client.limitTo(1);
+    long queuedNanos =
+        onHome(
+            () -> {
+              Fiber.join(new ClientShare(client));
+              long before = Fiber.queuedNanos();
+              long away =
+                  Computation.<Long>run(
+                      it -> {
+                        assertTrue(it.isAway());
+                        long beforeDebt = Fiber.queuedNanos();
+                        while (!client.isHeldBack()) {
+                          Fiber.charge(TimeUnit.MILLISECONDS.toNanos(200));
+                        }
+                        Fiber.becomeLong();
+                        return Fiber.queuedNanos() - beforeDebt;
+                      });
+              assertTrue(away > 0);
+              return Fiber.queuedNanos() - before - away;
+            });
+    assertTrue(queuedNanos >= 0, queuedNanos + " ns");
+  }
+
+  @Test
   void theGuestIsTheSameClientsAndBothSinkByAllOfTheWork() {
     occupy();
     CpuAccount client = new CpuAccount();
