@@ -172,6 +172,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The result cache told a token what was written to a hidden store](cache-reveals-writes-to-hidden-stores.md)
 - [A copy refused a large `BIND`, grouping or `DISTINCT` that the stores answer](copy-keeps-computed-terms.md)
 - [A filter on either end of a triple scanned everything](filter-on-either-end-scans-everything.md)
+- [A grouping passed the query's memory limit before it could spill](grouping-outgrows-its-limit-before-it-spills.md)
 - [A first page of groups made every group](first-page-with-lists-groups-everything.md)
 - [Other engines' text searches and hints gave an empty answer](foreign-predicates-answer-empty.md)
 - [An update that read graphs' names missed one made meanwhile](graph-names-phantom.md)

@@ -115,7 +115,7 @@ public record Batch(int[][] columns, int size) {
   }
 
   /** Some neighbouring rows. */
-  Batch range(int from, int to) {
+  public Batch range(int from, int to) {
     if (from == 0) {
       return to == size ? this : new Batch(columns, to);
     }

@@ -13,6 +13,7 @@ import java.util.Arrays;
 /** The rows that a {@link ColumnWriter} wrote. Malformed input fails as {@code CORRUPT}. */
 public final class ColumnReader {
   private static final int AT_A_TIME = 1024;
+  private static final int ROWS_PER_SOUGHT_SERIES = 4;
   private static final int[] NO_IDS = {};
 
   private final byte[] array;
@@ -148,15 +149,20 @@ public final class ColumnReader {
     int[] plainLengths = new int[sizes.length];
     int plain = 0;
     Slice first = new Slice();
+    // A search for a whole series in a copy costs as much as finding several of its members.
+    long leastRows =
+        run.sortedIds() == 0 ? 0 : (long) ROWS_PER_SOUGHT_SERIES * sizes.length / starts.length;
     for (int entry = 1; entry < sizes.length; entry++) {
       if (sizes[entry] == 1) {
         places[plain] = offsets[entry];
         plainLengths[plain++] = lengths[entry];
       } else {
         first.set(array, offsets[entry], lengths[entry]);
-        firstIds[entry] = run.internSeries(first);
+        int[] known = run.codes().ids(first);
+        firstIds[entry] =
+            known.length > 0 || rows < leastRows ? Terms.UNBOUND : run.internSeries(first);
         if (firstIds[entry] == Terms.UNBOUND) {
-          knownIds[entry] = run.codes().ids(first);
+          knownIds[entry] = known;
         }
       }
     }

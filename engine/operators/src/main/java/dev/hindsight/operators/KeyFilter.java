@@ -28,6 +28,13 @@ public final class KeyFilter {
     words = new long[wordCount];
   }
 
+  /** One that every key passes. */
+  public static KeyFilter ofEverything() {
+    KeyFilter filter = new KeyFilter(2);
+    Arrays.fill(filter.words, -1L);
+    return filter;
+  }
+
   public static int wordsFor(long keys) {
     return wordsFor(keys, BITS_PER_KEY);
   }

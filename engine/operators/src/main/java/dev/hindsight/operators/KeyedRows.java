@@ -14,6 +14,7 @@ public final class KeyedRows {
   private static final int CELLS_PER_VALUE = 3;
 
   private static final int LEAST_SCATTERED = 16;
+  private static final int MOST_BATCHES = 4;
 
   private final int keySlot;
   private final int[][] columns;
@@ -37,6 +38,17 @@ public final class KeyedRows {
   public KeyedRows(int keySlot, int width) {
     this.keySlot = keySlot;
     columns = new int[width][0];
+  }
+
+  /** About the memory of so many rows, once they are joined to a batch in some slots. */
+  public static long bytes(Batch input, int[] slots, int rows) {
+    long own = JoinTable.bytes(slots.length + 1, rows);
+    for (int slot : slots) {
+      if (slots.length > 1 && input.column(slot) != null) {
+        return own + 2L * Integer.BYTES * slots.length * rows;
+      }
+    }
+    return own;
   }
 
   public int size() {
@@ -165,7 +177,7 @@ public final class KeyedRows {
       Pairs pairs = new Pairs(run, input, size(), sink, completion);
       return exists.pair(input, row -> rowsOf(numbers[row]), pairs);
     }
-    return extend(input, numbers, (int) Math.min(total, run.batchRows()), slots, sink);
+    return extend(input, numbers, total, run.batchRows(), slots, sink);
   }
 
   private int end(int key) {
@@ -181,19 +193,27 @@ public final class KeyedRows {
     return () -> given[0] == count ? -1 : start + (int) ((long) stride * given[0]++ % count);
   }
 
-  private boolean extend(Batch input, int[] numbers, int most, int[] slots, Sink sink) {
-    int[] left = new int[most];
-    int[] right = new int[most];
+  /** Its batches grow, since each may cost a round of requests at the next step. */
+  private boolean extend(
+      Batch input, int[] numbers, long total, int batchRows, int[] slots, Sink sink) {
+    int[] left = new int[(int) Math.min(total, batchRows)];
+    int[] right = new int[left.length];
     int count = 0;
+    long rest = total;
     for (int row = 0; row < input.size(); row++) {
       for (int at = end(numbers[row] - 1), end = end(numbers[row]); at < end; at++) {
         left[count] = row;
         right[count++] = at;
-        if (count == most) {
-          count = 0;
-          if (!sink.accept(complete(input.select(left, most), slots, right, most))) {
+        if (count == left.length) {
+          if (!sink.accept(complete(input.select(left, count), slots, right, count))) {
             return false;
           }
+          rest -= count;
+          if (count < MOST_BATCHES * batchRows && rest > count) {
+            left = new int[2 * count];
+            right = new int[left.length];
+          }
+          count = 0;
         }
       }
     }

@@ -3,7 +3,9 @@ package dev.hindsight.operators;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
+import dev.hindsight.storage.ShardView;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Gives ids to a run's terms that are in a {@link Series}. It holds only each series' first term,
@@ -21,6 +23,11 @@ final class SeriesTable {
   private final TermTable firsts = TermTable.SPARES.borrow();
   private final byte[] first = new byte[Series.MOST_BYTES];
   private final Slice stored = new Slice();
+
+  /** By index, the series that have been sought in the run's view, and those that it lacks. */
+  private final BitSet checked = new BitSet();
+
+  private final BitSet lacking = new BitSet();
 
   /** By index, or 0 if it has not been asked for. */
   private int[] namespaces = {};
@@ -48,6 +55,20 @@ final class SeriesTable {
     return index == Terms.UNBOUND
         ? Terms.UNBOUND
         : BASE_ID + (index << Series.NUMBER_BITS) + Series.number(array, offset + length, digits);
+  }
+
+  /** The id of a series' first term, if a view lacks all of its members. Otherwise unbound. */
+  int internAll(Slice term, ShardView view) {
+    int id = intern(term.array(), term.offset(), term.length());
+    int index = codeOf(id) >>> Series.NUMBER_BITS;
+    if (id != Terms.UNBOUND && !checked.get(index)) {
+      checked.set(index);
+      int digits = Series.digits(term.array(), term.offset(), term.length());
+      lacking.set(
+          index,
+          view.lacksNumbered(stored.set(term.array(), term.offset(), term.length() - digits)));
+    }
+    return id != Terms.UNBOUND && lacking.get(index) ? id : Terms.UNBOUND;
   }
 
   void read(int id, Slice into) {
@@ -79,6 +100,7 @@ final class SeriesTable {
   /** Forgets all series. Their ids will be given out again. */
   void clear() {
     firsts.truncate(0);
+    checked.clear();
     namespaces = new int[0];
   }
 

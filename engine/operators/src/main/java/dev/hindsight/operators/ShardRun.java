@@ -189,9 +189,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
    * The id of a series' first term, if each member's is that plus its number. Otherwise unbound.
    */
   final int internSeries(Slice first) {
-    return series == null || !view.isEmpty()
-        ? UNBOUND
-        : series.intern(first.array(), first.offset(), first.length());
+    return series == null ? UNBOUND : series.internAll(first, view);
   }
 
   final TermCodes codes() {
@@ -348,7 +346,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     for (int at = 0; at < count; at++) {
       into[at] = kept.hash(ids[from + at]);
     }
-    int warmedTo = view.isEmpty() ? count : 0;
+    int warmedTo = sortedIds() == 0 ? count : 0;
     for (int at = 0; at < count; at++) {
       int id = ids[from + at];
       if (into[at] == 0 && at > 0 && id == ids[from + at - 1]) {

@@ -35,6 +35,9 @@ public enum Shortcut {
   /** Stores merged the rows of keys that nothing reads afterwards. */
   MERGED_KEYS,
 
+  /** Stores got a filter of the values that later patterns allow, and sent no others. */
+  FILTERED_IN_STORE,
+
   /** A star went whole to each of several stores, for the subjects that one alone has. */
   WHOLE_STAR,
 

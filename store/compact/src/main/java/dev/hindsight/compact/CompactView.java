@@ -43,6 +43,12 @@ final class CompactView implements ShardView, Searchable {
   }
 
   @Override
+  public boolean lacksNumbered(Slice stem) {
+    checkOpen();
+    return terms.lacksNumbered(stem, scratch);
+  }
+
+  @Override
   public void read(int id, Slice into) {
     checkOpen();
     terms.read(id, into);

@@ -30,6 +30,7 @@ import java.util.UUID;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,6 +161,30 @@ class DictionaryTest {
         store.apply(0, ShardChange.of(List.of(), List.of(), quadsOf(List.of(term))), null);
       }
       assertHolds(store, all);
+    }
+  }
+
+  @Test
+  void aStemIsLackingOnlyUntilTheBuildALoadOrAWriteBringsOneOfItsTerms() throws IOException {
+    List<Term> loaded = IntStream.range(0, 300).mapToObj(n -> Term.iri("urn:loaded/" + n)).toList();
+    try (CompactStore store = build(List.of(Term.iri("urn:built/12345"), Term.iri("urn:z")));
+        Segments segments = new Segments(folder).add(2, quadsOf(loaded), false)) {
+      List<Quad> written = quadsOf(List.of(Term.iri("urn:written/12345")));
+      store.apply(0, ShardChange.of(List.of(), List.of(), written), null);
+      store.apply(2, ShardChange.NONE, store.stage(segments.parts, new Workers(1, () -> {})));
+
+      try (ShardView view = store.view(store.appliedVersion(), -1)) {
+        assertEquals(
+            List.of("urn:built/13", "urn:absent/12"),
+            Stream.of(
+                    "urn:built/12",
+                    "urn:built/13",
+                    "urn:loaded/",
+                    "urn:written/12",
+                    "urn:absent/12")
+                .filter(stem -> view.lacksNumbered(new Slice().set(Term.iri(stem))))
+                .toList());
+      }
     }
   }
 

@@ -15,7 +15,7 @@ final class EmptyView implements ShardView {
   }
 
   @Override
-  public boolean isEmpty() {
+  public boolean lacksNumbered(Slice stem) {
     return true;
   }
 

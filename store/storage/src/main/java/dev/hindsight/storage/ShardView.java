@@ -42,8 +42,8 @@ public interface ShardView extends AutoCloseable {
     return -1;
   }
 
-  /** Whether it is known to have no term at all. */
-  default boolean isEmpty() {
+  /** Whether it is known to have no term that is some bytes, followed only by digits. */
+  default boolean lacksNumbered(Slice stem) {
     return false;
   }
 

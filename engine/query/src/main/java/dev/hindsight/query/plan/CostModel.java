@@ -145,8 +145,10 @@ final class CostModel {
               share -> estimates.fanOutOfWhole(step.merge(), share));
       if (merged.rows() < next.rows()) {
         micros += next.rows() * Work.ROW_MICROS;
-        // A fragment's rows differ in their keys, so they merge only when they are back.
         sharing *= next.rows() / Math.max(merged.rows(), Double.MIN_NORMAL);
+        if (site != null && whole && merges.happenInStores(plan.block().id(), site)) {
+          sharing = Math.min(sharing, Long.bitCount(site.stores()));
+        }
         next = merged;
       }
     }

@@ -30,7 +30,8 @@ public interface Leaves {
       long pageRows,
       boolean forgets,
       @Nullable Lookup lookup,
-      Subjects subjects) {
+      Subjects subjects,
+      List<Reducer> reducers) {
     /** For a fragment that stands for no item, and gives all its rows. */
     public Dispatch(
         Fragment fragment, long stores, @Nullable Pattern route, int keySlot, boolean forgets) {
@@ -43,7 +44,8 @@ public interface Leaves {
           Long.MAX_VALUE,
           forgets,
           null,
-          Subjects.ANY);
+          Subjects.ANY,
+          List.of());
     }
 
     /** Another fragment with the same stores and parameters, which stands for no item. */
@@ -57,7 +59,21 @@ public interface Leaves {
           Long.MAX_VALUE,
           false,
           null,
-          subjects);
+          subjects,
+          reducers);
+    }
+  }
+
+  /**
+   * A filter that goes with a fragment.
+   *
+   * @param parameter the fragment's parameter that carries it
+   * @param chain binds the slot to every value that is wanted, from the one empty row
+   * @param mostRows about how many rows the chain may give before it is given up
+   */
+  record Reducer(int slot, int parameter, Operator chain, long mostRows) {
+    Reducer in(int index) {
+      return new Reducer(slot, index, chain, mostRows);
     }
   }
 

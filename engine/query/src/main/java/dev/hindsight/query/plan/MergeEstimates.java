@@ -2,6 +2,7 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.operators.Plan;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,9 @@ final class MergeEstimates {
   /** By block, the variables that its reader needs; null if its rows never merge. */
   private final @Nullable Slots[] kept;
 
+  /** The blocks whose reader ignores repeats. */
+  private final BitSet distinct = new BitSet();
+
   MergeEstimates(Block root, int blocks, List<Integer> outputs) {
     kept = new Slots[blocks];
     note(root, RowDemand.all(Slots.of(outputs), false));
@@ -25,6 +29,16 @@ final class MergeEstimates {
   /** Whether a block's reader lets its rows merge. */
   boolean allows(int block) {
     return kept[block] != null;
+  }
+
+  /**
+   * Whether each store of a site merges its rows before it sends them. Counted rows that several
+   * stores may repeat merge only when they are back.
+   */
+  boolean happenInStores(int block, Site site) {
+    return distinct.get(block)
+        || Long.bitCount(site.stores()) == 1
+        || site.subjects() == Subjects.COLOCATED;
   }
 
   /**
@@ -67,6 +81,7 @@ final class MergeEstimates {
         && !block.draws()
         && block.items().size() <= Plan.Conjunction.MAX_MEMBERS) {
       kept[block.id()] = demand.live();
+      distinct.set(block.id(), demand.distinct());
     }
     Slots once = Slots.NONE;
     Slots live = demand.live();

@@ -17,7 +17,6 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -352,49 +351,17 @@ public final class PlanBuilder {
       return stars.plan(block, part, site, demand, reduction);
     }
     asksStores = true;
-    if (item.operation() instanceof Pattern && mode == Mode.FRAGMENTS && reduction == null) {
-      List<Choices.Method> lists = Checks.listMethods(block, part, choices.blindRows());
-      if (!lists.isEmpty()) {
-        Function<Choices.Method, Leaves.Dispatch> by =
-            method -> dispatch(block, part, method, site, demand, null, null, false);
-        return new Plan.External(
-            leaves.listsOrChecks(lists.stream().map(by).toList(), by.apply(Choices.Method.BIND)));
-      }
-    }
-    boolean mayMerge =
-        mode == Mode.FRAGMENTS
-            && reduction == null
-            && first.method() == Choices.Method.BIND
-            && choices.merges(block.id())
-            && !overlaps(site, demand);
-    CountedPages pages =
-        mayMerge ? CountedPages.of(this, sources, block, part, demand, choices.blindRows()) : null;
-    Leaves.Dispatch dispatch =
-        dispatch(block, part, first.method(), site, demand, reduction, pages, false);
-    Plan sent = new Plan.External(leaves.remote(dispatch));
-    if (reduction != null && overlaps(site, demand)) {
-      return new Plan.Distinct(sent, dispatch.fragment().outputs());
-    }
-    Plan plain = pages == null ? sent : pages.atGateway(sent);
-    Slots unread =
-        mayMerge && mayShipThirdLevel() ? MergedKeys.unread(block, part, demand) : Slots.NONE;
-    if (unread.isEmpty()) {
-      return plain;
-    }
-    CountedPages counts =
-        demand.distinct() ? null : new CountedPages(freshSlot(), merges.countSlot(demand));
-    return new Plan.External(
-        leaves.merging(
-            dispatch(block, part, first.method(), site, demand, null, counts, true),
-            MergedKeys.of(part, unread, counts, plain, choices.blindRows())));
+    return new RemotePlans(this, sources, leaves, choices, block, part, site, demand)
+        .plan(mode == Mode.FRAGMENTS, reduction);
   }
 
   /** A triple held by two stores counts once, which can only be seen from all of its terms. */
-  private static boolean overlaps(Site site, RowDemand demand) {
+  static boolean overlaps(Site site, RowDemand demand) {
     return Long.bitCount(site.stores()) > 1 && !demand.distinct() && !site.subjects().areDisjoint();
   }
 
-  private Leaves.Dispatch dispatch(
+  /** Builds a part's fragment. With {@code mergesKeys}, keys come with the numbers of groups. */
+  Leaves.Dispatch dispatch(
       Block block,
       Part part,
       Choices.Method method,
@@ -416,6 +383,12 @@ public final class PlanBuilder {
         (overlaps ? bindable : bindable.and(demand.live().plus(part.before().possible())))
             .minus(settled);
 
+    List<Leaves.Reducer> reducers =
+        method == Choices.Method.BIND && reduction == null && !unplanned && mayShipThirdLevel()
+            ? new ArrayList<>(
+                new Reducers(this, block, sources, choices.blindRows())
+                    .of(part, choices.blocks().get(block.id()), outputs))
+            : new ArrayList<>();
     shipped = new BitSet();
     counted.clear();
     expectedBytes = 0;
@@ -437,8 +410,14 @@ public final class PlanBuilder {
       foreseen.add(block, part, Shortcut.CUTOFF_IN_STORE);
       plan = cutoffs.inStore(block, part, plan, outputs);
     }
+    reducers.replaceAll(reducer -> reducer.in(newParameter()));
+    for (Leaves.Reducer reducer : reducers) {
+      foreseen.add(block, part, Shortcut.FILTERED_IN_STORE);
+      Operand value = new Operand.Variable(reducer.slot());
+      plan = followedBy(plan, new Plan.Membership(value, reducer.parameter(), true), Slots.NONE);
+    }
     if (site.subjects().needFilter()) {
-      plan = StarPlans.picking(plan, site, newParameter(), tested.minus(outputs));
+      plan = followedBy(plan, StarPlans.picking(site, newParameter()), tested.minus(outputs));
     }
     boolean distinct =
         demand.distinct() && (mergesKeys || !outputs.containsAll(bindable.minus(settled)));
@@ -487,7 +466,15 @@ public final class PlanBuilder {
         demand.rows(),
         demand.forgets(),
         route == null || unplanned ? null : Lookup.of(item, route, keys),
-        site.subjects());
+        site.subjects(),
+        List.copyOf(reducers));
+  }
+
+  private static Plan followedBy(Plan rows, Plan test, Slots dead) {
+    List<Plan.Stage> stages =
+        new ArrayList<>(rows instanceof Plan.Sequence(var own) ? own : List.of(uncounted(rows)));
+    stages.add(uncounted(test, dead.toArray()));
+    return new Plan.Sequence(stages);
   }
 
   /** A parameter of the fragment being built, after all that it has so far. */

@@ -32,6 +32,8 @@ public final class Sources {
   /** Threads may each make it, and all make the same. */
   private volatile @Nullable List<Star> stars;
 
+  private volatile @Nullable List<Star> unprovenStars;
+
   /** A subject or an object that is a variable. */
   private record VariableEnd(int item, int slot, NamespaceProof proof) {}
 
@@ -102,6 +104,16 @@ public final class Sources {
     if (known == null) {
       known = Star.allOf(blocks, this);
       stars = known;
+    }
+    return known;
+  }
+
+  /** Those of its stars that no proof covers yet. */
+  public List<Star> unprovenStars() {
+    List<Star> known = unprovenStars;
+    if (known == null) {
+      known = stars().stream().filter(star -> !colocation.covers(star)).toList();
+      unprovenStars = known;
     }
     return known;
   }

@@ -74,16 +74,10 @@ record StarPlans(PlanBuilder builder, Sources sources, Leaves leaves, int blindR
         List.of(branch(site, key, false, whole), branch(site, key, true, joined)));
   }
 
-  /** A store's plan, for only the subjects that its site is for. */
-  static Plan picking(Plan rows, Site site, int parameter, Slots dead) {
-    Plan test =
-        new Plan.Membership(
-            requireNonNull(site.subject()), parameter, site.subjects() == Subjects.SHARED);
-    List<Plan.Stage> stages =
-        new ArrayList<>(
-            rows instanceof Plan.Sequence(var own) ? own : List.of(Plan.Stage.uncounted(rows)));
-    stages.add(Plan.Stage.uncounted(test, dead.toArray()));
-    return new Plan.Sequence(stages);
+  /** Keeps a store's rows of the subjects that its site is for. */
+  static Plan picking(Site site, int parameter) {
+    return new Plan.Membership(
+        requireNonNull(site.subject()), parameter, site.subjects() == Subjects.SHARED);
   }
 
   private Plan branch(Site site, @Nullable Operand key, boolean shared, Plan body) {

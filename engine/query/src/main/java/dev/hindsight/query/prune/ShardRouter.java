@@ -34,6 +34,9 @@ public final class ShardRouter {
   /** An update that reads more graphs than this at once is taken to read all. */
   private static final int MOST_GRAPHS_NOTED = 16;
 
+  /** Seeking so many keys costs a replica as much as a request does. */
+  private static final int KEYS_PER_REQUEST = 200;
+
   /** The keys that go to one shard, by their numbers. */
   public record Target(Shard shard, int[] keys) {}
 
@@ -149,7 +152,26 @@ public final class ShardRouter {
       }
     }
     covers.narrow(masks, subjectHashes);
-    return targets(layout, masks, subjectHashes, objectHashes, filter(query, filters), first);
+    List<Target> targets =
+        targets(layout, masks, subjectHashes, objectHashes, filter(query, filters), first);
+    if (masks.length >= KEYS_PER_REQUEST && targets.size() > 1) {
+      noteSpread(query, filters, targets, masks.length);
+    }
+    return targets;
+  }
+
+  /**
+   * A request with many keys never comes back empty. But where the same keys go to several shards,
+   * most may be sought in vain, and each few hundred cost as much as a request.
+   */
+  private void noteSpread(Query query, KeyFilters filters, List<Target> targets, int keys) {
+    if (targets.stream().mapToLong(target -> target.keys.length).sum() > 1.5 * keys) {
+      for (Target target : targets) {
+        for (int left = target.keys.length / KEYS_PER_REQUEST; left > 0; left--) {
+          wasted(query, filters, target.shard);
+        }
+      }
+    }
   }
 
   /** Takes one shard at a time, so that the look-ups in its filter overlap in memory. */

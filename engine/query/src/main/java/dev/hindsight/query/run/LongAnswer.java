@@ -63,11 +63,28 @@ final class LongAnswer {
 
   /** Joins the rows to a batch whose keys are numbered, and says whether more are wanted. */
   boolean join(Batch keyed, Sink sink) {
-    boolean wanted = true;
-
-    long remindedNanos = Time.nanos();
     FirstMatches exists = run.firstMatches(keyed);
-    JoinTable table = new JoinTable(remote.tableSlots);
+    JoinTable[] table = {new JoinTable(remote.tableSlots)};
+    Sink joining =
+        found -> {
+          JoinTable gathered = table[0];
+          gathered.addAll(found.columns(), found.size());
+          if (exists != null && gathered.size() < exists.partnersWanted(keyed)) {
+            return true;
+          }
+          table[0] = new JoinTable(remote.tableSlots);
+          return gathered.join(run, keyed, sink);
+        };
+    return read(joining) && table[0].join(run, keyed, sink);
+  }
+
+  /**
+   * Pushes each page's rows, as their keys' numbers and then the outputs, and says whether more are
+   * wanted.
+   */
+  boolean read(Sink sink) {
+    boolean wanted = true;
+    long remindedNanos = Time.nanos();
     for (int i = 0; wanted && i < firstPages.size(); i++) {
       Sent sent = calls.get(i);
       long earlierStores = (1L << sent.call().store()) - 1;
@@ -89,11 +106,7 @@ final class LongAnswer {
           found = withoutRepeats(found, earlierStores);
           counts.keep((double) found.size() / page.rows());
         }
-        table.addAll(found.columns(), found.size());
-        if (exists == null || table.size() >= exists.partnersWanted(keyed)) {
-          wanted = table.join(run, keyed, sink);
-          table = new JoinTable(remote.tableSlots);
-        }
+        wanted = found.pushTo(sink);
         if (dispatch.forgets()) {
           run.forgetTermsIfMany();
         }
@@ -107,7 +120,7 @@ final class LongAnswer {
       }
     }
     stopNoting();
-    return wanted && table.join(run, keyed, sink);
+    return wanted;
   }
 
   /** How many more index entries the stores have read than they have sent rows. */

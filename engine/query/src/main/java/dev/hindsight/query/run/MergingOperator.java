@@ -62,7 +62,9 @@ final class MergingOperator implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    if (input.size() < merging.leastRows() || run.local(this, Seen::new).repeats) {
+    if (input.size() < merging.leastRows()
+        || Arrays.stream(fragment.outputs()).anyMatch(slot -> input.column(slot) != null)
+        || run.local(this, Seen::new).repeats) {
       return merging.plain().run(run, input, sink);
     }
     Batch rest = input.without(merging.unread()).without(countSlots());
@@ -84,8 +86,8 @@ final class MergingOperator implements Operator {
             (QueryRun) run,
             input,
             numbers,
-            rest.select(firstRows, groups.size()).numbered(dispatch.keySlot()),
-            rows -> merging.arrival().run(run, rows.without(dispatch.keySlot()), sink));
+            rest.select(firstRows, groups.size()),
+            rows -> merging.arrival().run(run, rows, sink));
     run.leave(outer);
     return wanted;
   }
@@ -135,7 +137,7 @@ final class MergingOperator implements Operator {
     }
     long keysSent = sent.stream().mapToLong(each -> each.keys().length).sum();
     long countedBefore = remote.keysCounted(run);
-    int[] groupNumbers = IntStream.rangeClosed(1, groups.size()).toArray();
+    int[] groupNumbers = IntStream.range(0, groups.size()).toArray();
     sent.replaceAll(each -> new Sent(each.call(), groupNumbers, false));
     long pageBytes = run.pageBytes();
     try {
@@ -143,7 +145,7 @@ final class MergingOperator implements Operator {
           Objects.requireNonNull(
               remote.firstPages(run, sent, input.size(), remote.firstPageRows(run), _ -> false));
       LongAnswer answer = new LongAnswer(run, remote, new TupleSet(0), sent, pages);
-      boolean wanted = answer.join(groups, sink);
+      boolean wanted = answer.read(found -> extend(run, groups, found, sink));
       // A fragment that is stopped early never says what it read.
       if (!wanted && run.footprint() != null) {
         run.footprint().overflow();
@@ -158,5 +160,20 @@ final class MergingOperator implements Operator {
     } finally {
       run.dropPages(pageBytes);
     }
+  }
+
+  /** Gives the rows of a page the values of their groups. */
+  private boolean extend(QueryRun run, Batch groups, Batch found, Sink sink) {
+    for (int from = 0; from < found.size(); from += run.batchRows()) {
+      Batch some = found.range(from, Math.min(found.size(), from + run.batchRows()));
+      Batch rows = groups.select(some.columns()[0], some.size());
+      for (int i = 0; i < fragment.outputs().length; i++) {
+        rows.columns()[fragment.outputs()[i]] = some.columns()[i + 1];
+      }
+      if (!sink.accept(rows)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

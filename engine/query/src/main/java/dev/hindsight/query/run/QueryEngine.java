@@ -226,11 +226,9 @@ public final class QueryEngine {
 
   /** Tells history how much a run has joined at the gateway that a proof might have spared it. */
   private void reportStars(Query query, Sources sources, RunStats stats) {
-    for (Star star : sources.stars()) {
-      if (!sources.colocation().covers(star)) {
-        colocations()
-            .joined(star, star.rowsThrough(stats), new ProofScans(federation, query)::subjects);
-      }
+    for (Star star : sources.unprovenStars()) {
+      colocations()
+          .joined(star, star.rowsThrough(stats), new ProofScans(federation, query)::subjects);
     }
   }
 

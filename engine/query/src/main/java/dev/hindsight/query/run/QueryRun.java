@@ -74,6 +74,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   private final Federation federation;
   private final Query query;
+  private final int slots;
   private final Budget budget;
   private final ResultSink sink;
 
@@ -137,6 +138,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
         federation.limits().queryBytes(),
         query.congestion().memory(federation.memory()));
     this.federation = federation;
+    this.slots = slots;
     this.query = query;
     this.budget = budget;
     this.sink = sink;
@@ -198,6 +200,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   int pageRows() {
     return Math.min(
         federation.limits().pageRows(), Fiber.isCrowded() ? CROWDED_PAGE_ROWS : Integer.MAX_VALUE);
+  }
+
+  /** The width of its batches. */
+  int slots() {
+    return slots;
   }
 
   Federation federation() {

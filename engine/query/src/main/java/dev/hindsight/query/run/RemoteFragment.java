@@ -82,6 +82,8 @@ final class RemoteFragment {
     if (footprint != null) {
       footprint.ask(target.store());
     }
+    // Their chains may wait for stores, which must not happen while a buffer is borrowed.
+    dispatch.reducers().forEach(reducer -> ReducerFilters.of(run, reducer));
     int width = fragment.keys().length;
     boolean inColumns = catalog.level() >= Release.THIRD_LEVEL;
     int[][] columns = new int[tuples.length][];
@@ -139,6 +141,11 @@ final class RemoteFragment {
   }
 
   private Term parameter(QueryRun run, int index) {
+    for (Leaves.Reducer reducer : dispatch.reducers()) {
+      if (reducer.parameter() == index) {
+        return ReducerFilters.of(run, reducer);
+      }
+    }
     int[] all = fragment.parameters();
     return dispatch.subjects().needFilter() && index == all[all.length - 1]
         ? run.sharedSubjects(dispatch.stores()).parameter()

@@ -204,7 +204,7 @@ final class RemoteOperator implements Operator {
       pending.forEach(sent -> sent.call().stop());
       return wanted;
     }
-    remember(run, memory, pages);
+    remember(run, memory, pages, input);
 
     return memory.rows.join(run, input, numbers, fragment.outputs(), counting);
   }
@@ -297,7 +297,7 @@ final class RemoteOperator implements Operator {
     }
   }
 
-  private void remember(QueryRun run, Memory memory, List<List<Page>> pages) {
+  private void remember(QueryRun run, Memory memory, List<List<Page>> pages, Batch input) {
     int total = 0;
     boolean overlaps = false;
     int answering = 0;
@@ -340,7 +340,7 @@ final class RemoteOperator implements Operator {
       }
     }
     memory.pending.clear();
-    long bytes = JoinTable.bytes(columns.length, kept);
+    long bytes = KeyedRows.bytes(input, fragment.outputs(), kept);
     memory.bytes += bytes;
     run.reserve(bytes);
   }

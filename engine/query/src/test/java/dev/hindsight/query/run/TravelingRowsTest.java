@@ -4,6 +4,8 @@ import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Degrees;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Endpoints;
@@ -18,12 +20,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -151,6 +155,53 @@ class TravelingRowsTest {
       Work work = stats.getFirst().work();
       assertTrue(work.cells() < 400, work::toString);
     }
+  }
+
+  @Test
+  void aStoreLeavesOutTheRowsThatALaterPatternWouldDrop() {
+    try (TestFederation stores = new TestFederation(folder, 1, 1)) {
+      stores.insert(0, all(200, it -> quad(0, "a", "p", "b" + it)));
+      stores.insert(1, all(4000, it -> quad(1, "b" + it / 20, "q", "c" + it % 1000)));
+      stores.insert(0, all(10, it -> quad(0, "c" + it, "in", "basket")));
+      // By these counts, it would cost far more to start at the basket.
+      stores.count(0, Term.iri("urn:x:p"), evenCounts(1_000_000, 5000, 1_000_000));
+      stores.count(1, Term.iri("urn:x:q"), evenCounts(100_000_000, 5_000_000, 1000));
+      stores.count(0, Term.iri("urn:x:in"), evenCounts(30_000, 1000, 100));
+      String text = "PREFIX : <urn:x:> SELECT * { :a :p ?b . ?b :q ?c . ?c :in :basket }";
+      List<RunStats> stats = new ArrayList<>();
+
+      List<List<Term>> rows = stores.select(new QueryEngine(stores, Endpoints.NONE), text, stats);
+
+      assertEquals(40, rows.size());
+      Work work = stats.getFirst().work();
+      assertTrue(work.cells() < 400, work::toString);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void manyKeysThatGoToBothStoresComeToGoToTheOneThatHasThem() {
+    try (TestFederation stores = new TestFederation(folder, 1, 1, 1)) {
+      stores.insert(0, all(1000, it -> quad(0, "a", "p", "b" + it)));
+      stores.insert(1, all(4000, it -> quad(1, "b" + 2 * it, "q", "c" + it)));
+      stores.insert(2, all(4000, it -> quad(2, "b" + (2 * it + 1), "q", "c" + it)));
+      QueryEngine engine = stores.engineWithFilters();
+      String text = "SELECT * { <urn:x:a> <urn:x:p> ?b . ?b <urn:x:q> ?c }";
+      List<RunStats> stats = new ArrayList<>();
+
+      do {
+        assertEquals(1000, stores.select(engine, text, stats).size());
+      } while (stats.getLast().work().keys() > 1100);
+
+      assertEquals(2000, stats.getFirst().work().keys());
+    }
+  }
+
+  private static Counts evenCounts(long triples, long subjects, long objects) {
+    return new Counts(
+        triples,
+        new Degrees(subjects, (double) triples * triples / subjects, Map.of()),
+        new Degrees(objects, (double) triples * triples / objects, Map.of()));
   }
 
   private static List<Quad> all(int count, IntFunction<Quad> quads) {

@@ -78,6 +78,7 @@ final class AddedTerms {
   /** By a term's place, its number in the run. */
   private record Packed(SortedRun run, char[] ranks) implements Page {}
 
+  final StemFilter stems = new StemFilter();
   private final Allocator allocator;
 
   /** Slots are {@code number + 1 << 4 | four bits of the hash}, with linear probing. */
@@ -171,6 +172,7 @@ final class AddedTerms {
     pageBytes += term.bytes().length;
     heapBytes.addAndGet(HEAP_BYTES_PER_TERM + term.bytes().length);
     index(number, term.hash());
+    stems.add(new Slice().set(term));
     count = number + 1;
     return number;
   }
@@ -323,6 +325,7 @@ final class AddedTerms {
         narrow[place] = (char) ranks[place];
         read(page * PAGE + place, term);
         index(page * PAGE + place, term.hash());
+        stems.add(term);
       }
       count = page * PAGE + ranks.length;
       // A packed page takes no more.

@@ -10,6 +10,7 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermSpelling;
 import dev.hindsight.storage.ShardView;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -227,6 +228,16 @@ public final class Dictionary {
         return FIRST_ADDED + number;
       }
       return known.find(array, offset, length, spare);
+    }
+
+    /**
+     * Whether it is known to have no term that is some bytes, followed only by digits. The spare
+     * slice is overwritten.
+     */
+    public boolean lacksNumbered(Slice stem, Slice spare) {
+      return !added.stems.mayHold(stem)
+          && !base.hasPrefix(stem, spare)
+          && Arrays.stream(known.runs).noneMatch(run -> run.hasPrefix(stem, spare));
     }
 
     public void read(int id, Slice into) {

@@ -79,6 +79,22 @@ public final class SortedRun {
     pieces[piece].read(index - starts[piece], into);
   }
 
+  /** Whether one of its terms begins with some bytes. The scratch slice is overwritten. */
+  boolean hasPrefix(Slice prefix, Slice scratch) {
+    for (int low = 0, high = count; low < high; ) {
+      int middle = (low + high) >>> 1;
+      read(middle, scratch);
+      scratch.set(scratch.array(), scratch.offset(), Math.min(scratch.length(), prefix.length()));
+      int order = Slice.compare(scratch, prefix);
+      if (order == 0) {
+        return true;
+      }
+      low = order < 0 ? middle + 1 : low;
+      high = order < 0 ? high : middle;
+    }
+    return false;
+  }
+
   int spell(int index, TermSpelling spelling, byte[] into, int at) {
     int piece = pieceOf(index);
     return pieces[piece].spell(index - starts[piece], spelling, into, at);

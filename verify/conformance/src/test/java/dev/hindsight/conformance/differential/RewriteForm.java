@@ -231,6 +231,15 @@ enum RewriteForm {
       "SELECT ?a ?b %from { ?a %edge ?b FILTER %exists { %node %edge ?x . ?x ?p ?b } }",
       "SELECT ?g ?a %from { ?a %edge ?b GRAPH ?g { ?x %edge %node . ?x %edge ?b } }"),
 
+  REDUCERS(
+      Set.of(Shortcut.FILTERED_IN_STORE),
+      "SELECT * %from { ?a %edge ?b . ?b %edge %node %test }",
+      "SELECT DISTINCT ?a %from { %where %bound %edge ?x . %node %edge ?x }",
+      "SELECT ?b (COUNT(*) AS ?n) %from { ?a %link ?b ; %link ?c . ?c %edge %node . %node %edge ?b } GROUP BY ?b",
+      "SELECT * %from { ?a %edge ?b OPTIONAL { ?b %edge ?x } ?x %edge %node . ?b %edge ?x }",
+      "SELECT * %from { ?a %edge ?b OPTIONAL { ?b %edge ?c . ?c %edge ?d . ?d %edge %node } }",
+      "SELECT ?a %from { ?a :p2 ?v FILTER %exists { ?a %edge ?b GRAPH :g0 { ?b %edge %node } } }"),
+
   PRODUCTS(
       Set.of(Shortcut.PRODUCT_AVOIDED),
       "SELECT * %from { %node %edge ?a . %chain ?d %edge %node } ORDER BY ?a ?b ?c ?d %limit",
