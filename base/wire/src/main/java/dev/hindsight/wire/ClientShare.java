@@ -10,13 +10,13 @@ import java.util.stream.Stream;
  * time. For that loop's thread.
  */
 public final class ClientShare {
-  private static final Comparator<Fiber> IN_LINE =
+  private static final Comparator<ScheduledFiber> IN_LINE =
       (one, other) -> Long.signum(one.lineNanos - other.lineNanos);
 
   final CpuAccount account;
 
   /** Its fibers that are ready, by level. */
-  final List<PriorityQueue<Fiber>> ready =
+  final List<PriorityQueue<ScheduledFiber>> ready =
       Stream.generate(() -> new PriorityQueue<>(1, IN_LINE)).limit(RunQueue.LINES).toList();
 
   /** Its standing among other shares, by level. */

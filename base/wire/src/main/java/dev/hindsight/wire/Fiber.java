@@ -30,17 +30,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Once all loops of a group have ended, each wait of their fibers throws {@code CANCELLED}, so
  * that they give back what they hold. By then they can send nothing.
  */
-public final class Fiber extends Continuation {
+public final class Fiber extends ScheduledFiber {
   private static final ContinuationScope SCOPE = new ContinuationScope("fiber");
 
   /** A fiber that breathes after computing for this long in all says that it is a long one. */
   private static final long LONG_NANOS = 500_000_000;
-
-  /**
-   * Past this, a fiber is charged only the time that its thread had a core. That is dearer to read
-   * than the clock, which on a crowded machine would make modest work look long.
-   */
-  private static final long METERED_NANOS = 5_000_000;
 
   /** Work on fewer items than this is over within about a slice. */
   private static final int MANY_ITEMS = 1 << 15;
@@ -54,62 +48,10 @@ public final class Fiber extends Continuation {
           ? Executors.newSingleThreadExecutor(Background.threads("heavy"))
           : ForkJoinPool.commonPool();
 
-  /** Until it is in a loop's hands, a fiber has this share. */
-  private static final ClientShare UNPLACED = new ClientShare(new CpuAccount());
-
-  final EventExecutor loop;
-  final long bornNanos = Time.nanos();
-  ClientShare share = UNPLACED;
-  long usedNanos;
-  long elsewhereNanos;
-
-  /**
-   * Of the {@link RunQueue}: since when it is ready, its place in line, its part of the backlog.
-   */
-  long readyNanos;
-
-  long lineNanos;
-  long expectedNanos;
-  boolean isReady;
-  @Nullable LoopBacklog backlog;
-
-  /** Whether it counts in that backlog without being ready, and since when. */
-  boolean isAway;
-
-  long leftAtNanos;
-
-  /** For how long it has stood in that queue, and how many of its share had ended before. */
-  long queuedNanos;
-
-  long endedBefore;
-  long slowEndedBefore;
-
-  Pace pace = Pace.NONE;
-  private @Nullable Lateness lateIn;
-  private @Nullable LateWork lateFor;
-
-  /** Whether it runs a {@link Computation}, or waits for its guest to. */
-  boolean isComputing;
-
-  private boolean isLong;
-  private boolean isHastened;
-  private boolean isPrompt;
-  private boolean isBorrowed;
-  private boolean isComingBack;
-  private boolean isGivingWay;
-  private boolean isSliceOver;
   private boolean isCancelled;
-  private boolean hasWaited;
-  private long wokenNanos;
-
-  /** For how long it held the loop before it reached the last level, and the slow one. */
-  private long heldNanos;
-
-  private long heldWhileLightNanos;
 
   private Fiber(EventExecutor loop, Runnable body) {
-    super(SCOPE, body);
-    this.loop = loop;
+    super(SCOPE, loop, body);
   }
 
   static @Nullable Fiber current() {
@@ -185,11 +127,6 @@ public final class Fiber extends Continuation {
     }
   }
 
-  /** The calling fiber's, for another that does work which it will wait for. */
-  public static Pace pace() {
-    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.pace : Pace.NONE;
-  }
-
   /** Gives the calling fiber the pace of one that waits for it. */
   public static void keepPace(Pace pace) {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
@@ -202,44 +139,6 @@ public final class Fiber extends Continuation {
     if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
       fiber.pace = fiber.pace.promising(workNanos);
     }
-  }
-
-  /** Keeps the counts of late fibers that ration its client. */
-  private void countIfLate(RunQueue queue, long now) {
-    boolean slow = earnedLevel() >= RunQueue.SLOW;
-    boolean hasQueued = queuedNanos > LoopBacklog.TELLING_WAIT_NANOS;
-    // One whose work is done elsewhere queues there, where this loop cannot see it.
-    boolean late =
-        (hasQueued || (slow && elsewhereNanos > 0))
-            && !isDone()
-            && pace.isLate(usedNanos + elsewhereNanos, now);
-    Lateness ration = null;
-    if (late && hasQueued) {
-      boolean needsAllTheLoop = !slow || (pace.isAtRisk(now) && queue.isShortOfCore(now));
-      ration = needsAllTheLoop ? share.rationOfAll : share.rationOfSlow;
-    }
-    countIn(ration, late && slow ? share.account.lateWork : null, now);
-  }
-
-  private void countIn(@Nullable Lateness ration, @Nullable LateWork work, long now) {
-    if (lateIn != null && lateIn != ration) {
-      lateIn.caughtUp();
-    }
-    if (ration != null) {
-      ration.stepped(ration == lateIn, now);
-    }
-    lateIn = ration;
-    if (lateFor != null && lateFor != work) {
-      lateFor.caughtUp();
-    }
-    if (work != null) {
-      work.stepped(work == lateFor, now);
-    }
-    lateFor = work;
-  }
-
-  boolean isOverdue(long now) {
-    return level() >= RunQueue.SLOW && pace.isOverdue(usedNanos + elsewhereNanos, now);
   }
 
   /**
@@ -340,11 +239,6 @@ public final class Fiber extends Continuation {
     }
   }
 
-  /** Whether the caller is a long fiber, so that work done for it elsewhere should be long too. */
-  public static boolean isLong() {
-    return getCurrentContinuation(SCOPE) instanceof Fiber fiber && fiber.isLong;
-  }
-
   /**
    * Whether the caller is a long fiber among short ones, and should take its work in small bites.
    */
@@ -353,11 +247,6 @@ public final class Fiber extends Continuation {
         && fiber.isLong
         && !fiber.isOverdue(Time.nanos())
         && RunQueue.of(fiber.loop).hasLightWork(Time.nanos());
-  }
-
-  /** For how long the calling fiber had computed when it last gave up its loop. */
-  public static long usedNanos() {
-    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.usedNanos : 0;
   }
 
   /** The same, with what it was {@linkplain #charge charged}. */
@@ -377,16 +266,31 @@ public final class Fiber extends Continuation {
         : now;
   }
 
-  /** For how long the calling fiber has been ready, and waited for its turn. */
-  public static long queuedNanos() {
-    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.queuedNanos : 0;
-  }
-
   /** The same, with a wait that is under way, as a clock that any code on its loop may read. */
   public static LongSupplier queueClock() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber
         ? () -> fiber.queuedNanos + (fiber.isReady ? Time.nanos() - fiber.readyNanos : 0)
         : () -> 0;
+  }
+
+  /** The calling fiber's, for another that does work which it will wait for. */
+  public static Pace pace() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.pace : Pace.NONE;
+  }
+
+  /** Whether the caller is a long fiber, so that work done for it elsewhere should be long too. */
+  public static boolean isLong() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber && fiber.isLong;
+  }
+
+  /** For how long the calling fiber had computed when it last gave up its loop. */
+  public static long usedNanos() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.usedNanos : 0;
+  }
+
+  /** For how long the calling fiber has been ready, and waited for its turn. */
+  public static long queuedNanos() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.queuedNanos : 0;
   }
 
   /** The event loop that the caller is on, if any. */
@@ -485,14 +389,6 @@ public final class Fiber extends Continuation {
     }
   }
 
-  int level() {
-    return isHastened ? Math.min(RunQueue.SLOW, earnedLevel()) : earnedLevel();
-  }
-
-  int earnedLevel() {
-    return isLong ? RunQueue.LONG : RunQueue.levelOf(usedNanos + elsewhereNanos);
-  }
-
   /** It is queued once its step is over and charged, at the level that it has then. */
   private void giveWay() {
     isGivingWay = true;
@@ -506,82 +402,11 @@ public final class Fiber extends Continuation {
     }
   }
 
-  /** Unwinds it on the caller's thread. Its loop must have ended. */
+  @Override
   void cancel() {
     isCancelled = true;
     for (int waits = 0; waits < MOST_CANCELLED_WAITS && !isDone(); waits++) {
       run();
     }
-  }
-
-  private void wake() {
-    RunQueue queue = RunQueue.of(loop);
-    if (share == UNPLACED) {
-      share = queue.common;
-      step(queue, level(), Time.nanos());
-    } else if (isPrompt || queue.mayRunNow(this)) {
-      step(queue, level(), Time.nanos());
-    } else {
-      queue.add(this);
-    }
-  }
-
-  void leaveBacklog() {
-    if (backlog != null) {
-      backlog.remove(this);
-    }
-  }
-
-  void stepInTurn(int line) {
-    isReady = false;
-    long now = Time.nanos();
-    queuedNanos += now - readyNanos;
-    step(RunQueue.of(loop), line, now);
-  }
-
-  private void step(RunQueue queue, int line, long fromNanos) {
-    int level = level();
-    long coreBefore = usedNanos > METERED_NANOS || queue.light().isCold() ? Time.cpuNanos() : -1;
-    leaveBacklog();
-    wokenNanos = fromNanos;
-    boolean wasComputing = isComputing;
-    run();
-    if (hasWaited && isDone()) {
-      queue.unfinished.remove(this);
-    } else if (!hasWaited && !isDone()) {
-      hasWaited = queue.unfinished.add(this);
-    }
-    long now = Time.nanos();
-    long nanos =
-        coreBefore < 0
-            ? now - fromNanos
-            : Math.clamp(Time.cpuNanos() - coreBefore, 0, now - fromNanos);
-    share.account.charge(nanos, now);
-    // One pause of the process must not sink a light fiber to the bottom.
-    usedNanos += usedNanos > METERED_NANOS ? nanos : Math.min(nanos, METERED_NANOS);
-    heldNanos += level == RunQueue.LONG ? 0 : now - fromNanos;
-    heldWhileLightNanos += level < RunQueue.SLOW ? now - fromNanos : 0;
-    if (coreBefore >= 0) {
-      queue.metered(nanos, now - fromNanos);
-    }
-    if (isSliceOver && level < RunQueue.SLOW) {
-      queue.usedWholeSlice(now - fromNanos);
-    }
-    queue.ran(line, level, isBorrowed || wasComputing || isComputing, fromNanos, now);
-    countIfLate(queue, now);
-    if (isDone()) {
-      share.ended(queuedNanos, now);
-      queue.light().learn(this, heldWhileLightNanos);
-      if (earnedLevel() >= RunQueue.SLOW) {
-        queue.slow().learn(this, heldNanos);
-      }
-    } else if (isGivingWay) {
-      queue.add(this);
-    } else if (isComingBack && earnedLevel() < RunQueue.LONG) {
-      queue.backlogOf(this).addAway(this, now);
-    }
-    isGivingWay = false;
-    isSliceOver = false;
-    isComingBack = false;
   }
 }

@@ -47,7 +47,7 @@ public final class LoopBacklog {
     private long pendingNanos;
 
     /** Its fibers that are ready, in the order in which they became so. */
-    private final LinkedHashSet<Fiber> ready = new LinkedHashSet<>();
+    private final LinkedHashSet<ScheduledFiber> ready = new LinkedHashSet<>();
 
     /** One fiber that met a pause must not make the whole queue behind it look dear. */
     void learn(long heldNanos, long usedNanos) {
@@ -143,7 +143,7 @@ public final class LoopBacklog {
   }
 
   /** A backlog that holds more than have ended while a fiber waited has grown. */
-  private long waitBehind(@Nullable Fiber eldest, Part part, long now) {
+  private long waitBehind(@Nullable ScheduledFiber eldest, Part part, long now) {
     if (eldest == null) {
       return 0;
     }
@@ -154,13 +154,13 @@ public final class LoopBacklog {
   }
 
   /** Counts a fiber that is ready, until its next step. */
-  void add(Fiber fiber) {
+  void add(ScheduledFiber fiber) {
     expect(fiber);
     partOf(fiber.share).ready.add(fiber);
   }
 
   /** One that has taken long will again. */
-  private void expect(Fiber fiber) {
+  private void expect(ScheduledFiber fiber) {
     long used = Math.max(1, fiber.usedNanos);
     fiber.backlog = this;
     fiber.expectedNanos = Math.max(partOf(fiber.share).usualNanos - used, used);
@@ -168,20 +168,20 @@ public final class LoopBacklog {
   }
 
   /** Hears that a fiber has ended, and for how long it held the loop while it counted here. */
-  void learn(Fiber fiber, long heldNanos) {
+  void learn(ScheduledFiber fiber, long heldNanos) {
     partOf(fiber.share).learn(heldNanos, fiber.usedNanos);
     ended += fiber.pace.hasDeadline() ? 1 : 0;
   }
 
   /** Counts one that will be ready soon. */
-  void addAway(Fiber fiber, long now) {
+  void addAway(ScheduledFiber fiber, long now) {
     expect(fiber);
     fiber.isAway = true;
     fiber.leftAtNanos = now;
     countAway(fiber, 1);
   }
 
-  void remove(Fiber fiber) {
+  void remove(ScheduledFiber fiber) {
     if (fiber.isAway) {
       fiber.isAway = false;
       countAway(fiber, -1);
@@ -192,13 +192,13 @@ public final class LoopBacklog {
     fiber.backlog = null;
   }
 
-  private void countAway(Fiber fiber, int sign) {
+  private void countAway(ScheduledFiber fiber, int sign) {
     away += sign;
     awayNanos += sign * fiber.expectedNanos;
     leftAtNanos += sign * fiber.leftAtNanos;
   }
 
-  private void tally(Fiber fiber, int sign) {
+  private void tally(ScheduledFiber fiber, int sign) {
     Part part = partOf(fiber.share);
     pendingShares += Integer.signum(part.pending + sign) - Integer.signum(part.pending);
     part.pending += sign;

@@ -100,7 +100,7 @@ public final class RunQueue {
   final ClientShare common = new ClientShare(new CpuAccount());
 
   /** The fibers that have begun, and not ended. */
-  final Set<Fiber> unfinished = new HashSet<>();
+  final Set<ScheduledFiber> unfinished = new HashSet<>();
 
   /** The {@link Computation}s that run here, or are about to. For any thread. */
   final AtomicInteger computations = new AtomicInteger();
@@ -170,7 +170,7 @@ public final class RunQueue {
     ALL.put(loop, queue);
     requireNonNullElse(loop.parent(), loop)
         .terminationFuture()
-        .addListener(_ -> queue.unfinished.forEach(Fiber::cancel));
+        .addListener(_ -> queue.unfinished.forEach(ScheduledFiber::cancel));
     return queue;
   }
 
@@ -252,7 +252,7 @@ public final class RunQueue {
   }
 
   /** The one that a fiber counts in, unless it is long. */
-  LoopBacklog backlogOf(Fiber fiber) {
+  LoopBacklog backlogOf(ScheduledFiber fiber) {
     return fiber.earnedLevel() < SLOW ? light : slow;
   }
 
@@ -310,7 +310,7 @@ public final class RunQueue {
     return listeningNanos > 0 ? SHORT_TURN_NANOS : TURN_NANOS;
   }
 
-  boolean mayRunNow(Fiber fiber) {
+  boolean mayRunNow(ScheduledFiber fiber) {
     return fiber.level() == 0
         && spentNanos <= turnNanos()
         && turns.getFirst().isEmpty()
@@ -318,7 +318,7 @@ public final class RunQueue {
   }
 
   /** Has the fiber take a step in its turn. */
-  void add(Fiber fiber) {
+  void add(ScheduledFiber fiber) {
     ClientShare share = fiber.share;
     fiber.leaveBacklog();
     fiber.isReady = true;
@@ -495,8 +495,8 @@ public final class RunQueue {
       return;
     }
     virtualNow = Math.max(virtualNow, virtualNanos[level]);
-    PriorityQueue<Fiber> line = share.ready.get(level);
-    Fiber fiber = line.remove();
+    PriorityQueue<ScheduledFiber> line = share.ready.get(level);
+    ScheduledFiber fiber = line.remove();
     long usedBefore = fiber.usedNanos;
     try {
       fiber.stepInTurn(level);

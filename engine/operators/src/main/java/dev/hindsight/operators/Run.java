@@ -1,15 +1,9 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
-import dev.hindsight.functions.Scope;
-import dev.hindsight.operators.spill.ExternalSort;
-import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.IdentityHashMap;
@@ -20,27 +14,19 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one execution of a plan: its terms, parameters, counters and limits. */
-public abstract class Run implements Scope {
+/**
+ * The state of one execution of a plan: its parameters, its counters and what its operators
+ * remember.
+ */
+public abstract class Run extends RunMemory {
   /** Rows or index entries between looks at the clock. */
   private static final int EFFORT_BETWEEN_CHECKS = 1024;
 
   private static final int CHECKPOINT_EFFORT = 256;
 
-  private static final int CHUNKS_PER_SPILL = 8;
-
-  /** As read, as a term and as characters; and the result as it grows, and in those forms. */
-  private static final int COPIES_OF_TEXT = 6;
-
   private static final int NARROW_SLOTS = 64;
 
   private static final int UNTIMED = Integer.MIN_VALUE;
-
-  /** Just under a power of two, since a chunk's array doubles as it grows. */
-  private static final long MAX_CHUNK_BYTES = 30 << 20;
-
-  /** The share of its memory that a run spends on one table that only saves work. */
-  private static final int OPTIONAL_TABLES = 8;
 
   /** A {@linkplain #local local} whose memory stays reserved for as long as it is kept. */
   interface Booked {
@@ -48,12 +34,9 @@ public abstract class Run implements Scope {
   }
 
   private final long nowMillis;
-  private final long memoryLimitBytes;
-  private final MemoryAccount.Holding memory;
   private final int batchRows;
   private final long[] rowsIn;
   private final long[] rowsOut;
-  private final List<IdHolder> holders = new ArrayList<>(0);
   private final Set<Shortcut> shortcuts = EnumSet.noneOf(Shortcut.class);
   private Term[] parameters;
 
@@ -68,10 +51,6 @@ public abstract class Run implements Scope {
   private boolean repeats;
   private long rowsPassed;
   private long effort;
-  private long reservedBytes;
-
-  /** What functions have needed for their longest text. */
-  private long textBytes;
 
   protected Run(
       Term[] parameters,
@@ -80,12 +59,11 @@ public abstract class Run implements Scope {
       int batchRows,
       long memoryLimitBytes,
       MemoryAccount account) {
-    memory = account.open();
+    super(memoryLimitBytes, account);
     this.parameters = parameters;
     parameterIds = new int[parameters.length];
     this.nowMillis = nowMillis;
     this.batchRows = batchRows;
-    this.memoryLimitBytes = memoryLimitBytes;
     rowsIn = new long[items];
     rowsOut = new long[items];
   }
@@ -98,11 +76,8 @@ public abstract class Run implements Scope {
         main.rowsIn.length,
         main.batchRows,
         memoryLimitBytes,
-        main.memory.account());
+        main.memoryAccount());
   }
-
-  /** Called every thousand rows or so: the time to stop, or to let other work run. */
-  protected abstract void breathe();
 
   /**
    * Says that the terms of some slots will be read, for {@link ShardRun#WARMED} rows from one on.
@@ -116,25 +91,6 @@ public abstract class Run implements Scope {
   }
 
   protected abstract Deadline deadline();
-
-  /** The memory that this run's terms take, or would take if none were on disk. */
-  protected abstract long termBytes();
-
-  protected abstract long termBytesOnDisk();
-
-  /**
-   * The last resort, for terms that cannot be forgotten because a join holds their ids. Says
-   * whether it freed memory.
-   */
-  abstract boolean movesTextToDisk();
-
-  /** What it holds beyond that and what operators reserve: buffers, and room for more terms. */
-  protected abstract long overheadBytes();
-
-  /** The failure for a run that is within its own limit, when the node's memory is spent. */
-  protected HindsightException shortage() {
-    return MemoryAccount.spent();
-  }
 
   @Override
   public final Term parameter(int index) {
@@ -180,95 +136,17 @@ public abstract class Run implements Scope {
     return false;
   }
 
-  /** The memory past which sorts, groups and DISTINCT move to disk, in a run that has one. */
-  protected long spillBytes() {
-    return Long.MAX_VALUE;
-  }
-
-  /** The folder for what spills. */
-  protected Path scratch() {
-    throw new UnsupportedOperationException("this run cannot spill");
-  }
-
-  /** For a point where nothing holds an id but {@link IdHolder}s. */
-  public void forgetTermsIfMany() {}
-
-  /** The same where forgetting seldom pays, so it waits until terms would soon be a danger. */
-  final void forgetTermsIfTooMany() {
-    if (termBytes() > spillBytes() / 2) {
-      forgetTermsIfMany();
-    }
-  }
-
-  /**
-   * Whether terms are worth forgetting. If so, every {@link IdHolder} has now given up its ids.
-   *
-   * @param usualBytes how much is worth it while no holder gathers rows
-   */
-  protected final boolean readyToForget(long usualBytes) {
-    if (bytesHeld() <= usualBytes
-        || (bytesHeld() <= spillBytes() && holders.stream().anyMatch(IdHolder::gathers))) {
-      return false;
-    }
-    // Later ones are nearer the source, and may pass rows to earlier ones.
-    List.copyOf(holders).reversed().forEach(IdHolder::giveUpIds);
-    lasting().forEach(Lasting::giveUpIds);
-    return true;
-  }
-
-  final boolean holding(IdHolder holder, BooleanSupplier work) {
-    holders.add(holder);
-    try {
-      return work.getAsBoolean();
-    } finally {
-      holders.removeLast();
-    }
-  }
-
-  /** Whether memory is short, and an operator that holds this much would help by spilling. */
-  final boolean shouldSpill(long ownBytes) {
-    return bytesHeld() > spillBytes() && ownBytes > spillBytes() / CHUNKS_PER_SPILL;
-  }
-
-  /** Whether so much more would take it past its own limit. */
-  final boolean passesLimit(long moreBytes) {
-    return bytesInMemory() + moreBytes > memoryLimitBytes;
-  }
-
-  /** Whether there is room to keep, and to double, a table that only saves work. */
-  final boolean mayKeep(long tableBytes) {
-    return tableBytes <= Math.min(memoryLimitBytes, spillBytes()) / OPTIONAL_TABLES
-        && bytesHeld() <= memoryLimitBytes / 2
-        && hasRoomToGrow(tableBytes);
-  }
-
-  final ExternalSort externalSort() {
-    return new ExternalSort(
-        scratch(),
-        Math.min(MAX_CHUNK_BYTES, spillBytes() / CHUNKS_PER_SPILL),
-        memory.account(),
-        this::breathe);
-  }
-
-  @Override
-  public final void checkRoomFor(long bytes) {
-    try {
-      reserve(bytes);
-    } finally {
-      release(bytes);
-    }
-  }
-
   /**
    * Drops all that operators remember but what is {@link Lasting}, and the memory reserved for it.
    */
   protected final void forgetAll() {
     locals.values().removeIf(value -> !(value instanceof Lasting));
-    reservedBytes = 0;
+    release(reservedBytes());
     reserve(lasting().mapToLong(Lasting::bytes).sum());
   }
 
-  private Stream<Lasting> lasting() {
+  @Override
+  final Stream<Lasting> lasting() {
     return locals.values().stream().filter(Lasting.class::isInstance).map(Lasting.class::cast);
   }
 
@@ -397,9 +275,9 @@ public abstract class Run implements Scope {
 
   /** Runs a plan for a sample. Its rows are not counted, and it leaves no memory behind. */
   final boolean aside(BooleanSupplier plan) {
-    long reserved = reservedBytes;
+    long reserved = reservedBytes();
     boolean wanted = seeking(null, () -> again(() -> withOwnLocals(plan)));
-    reservedBytes = Math.min(reservedBytes, reserved);
+    release(Math.max(0, reservedBytes() - reserved));
     return wanted;
   }
 
@@ -520,68 +398,5 @@ public abstract class Run implements Scope {
       reserve(0);
       breathe();
     }
-  }
-
-  final long memoryLimitBytes() {
-    return memoryLimitBytes;
-  }
-
-  /** Accounts for memory that an operator holds, and fails the run if it is too much. */
-  public final void reserve(long bytes) {
-    reservedBytes += bytes;
-    if (fits() || (movesTextToDisk() && fits())) {
-      return;
-    }
-    if (bytesInMemory() > memoryLimitBytes) {
-      throw new HindsightException(
-          ErrorCode.MEMORY_LIMIT,
-          "the query needs more than its limit of " + (memoryLimitBytes >> 20) + " MiB of memory");
-    }
-    HindsightException refusal = memory.refusalOf(chargeableBytes());
-    throw refusal.code() == ErrorCode.OVERLOADED ? shortage() : refusal;
-  }
-
-  private boolean fits() {
-    return bytesInMemory() <= memoryLimitBytes && tryCharging();
-  }
-
-  private long bytesInMemory() {
-    return bytesHeld() - termBytesOnDisk();
-  }
-
-  /** Charges the node's account with what the run holds now, unless there is no room. */
-  protected final boolean tryCharging() {
-    return memory.tryResize(chargeableBytes());
-  }
-
-  private long chargeableBytes() {
-    return bytesInMemory() + overheadBytes() + textBytes;
-  }
-
-  @Override
-  public final void worksOn(long length) {
-    if (COPIES_OF_TEXT * length > textBytes) {
-      textBytes = COPIES_OF_TEXT * length;
-      reserve(0);
-    }
-  }
-
-  /** Whether it may replace arrays that it holds with new ones of this size. */
-  final boolean hasRoomToGrow(long bytes) {
-    return memory.account().canCopyInto(bytes);
-  }
-
-  /** For the end of the run, however it ends. */
-  protected final void releaseMemory() {
-    memory.close();
-  }
-
-  public final void release(long bytes) {
-    // It may have gone already, with all that the run forgot.
-    reservedBytes = Math.max(0, reservedBytes - bytes);
-  }
-
-  protected final long bytesHeld() {
-    return reservedBytes + termBytes();
   }
 }
