@@ -60,6 +60,8 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [First matches](first-matches.md) | Inside `EXISTS`, joins give each row a few partners at a time, and drop the rows that have matched. |
 | [Counted rows](counted-rows.md) | Equal rows merge, unread branches are counted once for each key, and branches that are read apart are laid side by side. |
 | [Path search](path-search.md) | A path with two known ends is explored from both, with equal effort after a head start. |
+| [Sides and sampled paths](sides.md) | A side that nothing reads is a set of keys, a join keeps to the sides that it sampled, and samples follow paths. |
+| [Shared sub-joins](shared-sub-joins.md) | They are not kept: at five times the data's size they would save 40% at most. |
 | [Paths from many starts](paths-from-many-starts.md) | What the reader needs picks one search from a set, a search back from goals, components, or counting by words. |
 | [Known values](known-values.md) | A rename runs either way, a disjunction becomes a union, a computed key is hashed, and functions are cached by id. |
 | [First pages](cutoffs.md) | Rows that sort behind a LIMIT are dropped where their key is bound, by a threshold that is learned during the run. |
@@ -144,6 +146,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Early refusals](early-refusals.md) | A query is refused before it is decoded, and a proxy's queue counts. |
 | [When to shed](shedding.md) | A queue is shed only if it does not drain, and waiting for a snapshot is no backlog. |
 | [A pace for admitted work](pace.md) | A request that was let in goes first while it is behind the pace that ends it in time. |
+| [Heavy queries that waited](heavy-queries-wait.md) | Long fibers rest only for requests that need other cores, and a long run on a copy moves to an idle loop. |
 | [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |
 | [Held loops](held-loops.md) | A watch finds code that holds an event loop, and cursors give way. |
 | [Transport](transport.md) | Each event loop has its own connection to each peer, over Unix sockets on one machine. |

@@ -83,11 +83,11 @@ final class ConjunctionOperator implements Operator {
       return wanted;
     }
 
-    private JoinStep adviceAt(Lookahead.Halt halt) {
+    private Lookahead.Advice adviceAt(Lookahead.Halt halt) {
       boolean isFirst = lookahead == null;
       lookahead =
           lookahead == null ? new Lookahead(members, run, input, sides, readsBefore) : lookahead;
-      JoinStep known = isFirst ? recent.take(halt) : null;
+      Lookahead.Advice known = isFirst ? recent.take(halt) : null;
       if (known != null) {
         lookahead.met(halt);
         return known;
@@ -97,7 +97,7 @@ final class ConjunctionOperator implements Operator {
       if (isFirst) {
         recent.note(halt, advice);
       }
-      return advice.step();
+      return advice;
     }
 
     private boolean leave(Batch rows) {
@@ -279,8 +279,10 @@ final class ConjunctionOperator implements Operator {
         if (step.next() == null && !mayRestart) {
           return Long.MAX_VALUE;
         }
-        JoinStep best =
+        Lookahead.Advice advice =
             adviceAt(new Lookahead.Halt(step, rows, row, ofRow, inAll, firstMember, mayRestart));
+        advice.sides().forEach(sides::expect);
+        JoinStep best = advice.step();
         if (best.placed() != step.placed()) {
           restart = best;
           restartsLeft--;

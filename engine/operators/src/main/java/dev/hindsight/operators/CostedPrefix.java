@@ -2,6 +2,8 @@ package dev.hindsight.operators;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The first members of an order, with the rows and the cost that {@link JoinSample} predict. */
@@ -192,17 +194,20 @@ final class CostedPrefix {
     return placed == members.all ? cost : cost + (side == null ? pending : rows / side.start.rows);
   }
 
-  /** Tells a join which sides this order counts on. */
-  void promiseSides(SideJoins sides) {
+  /** The sides that this order counts on. */
+  List<SideJoins.Expected> sides() {
+    List<SideJoins.Expected> sides = new ArrayList<>(0);
     for (CostedPrefix at = this; at.previous != null; at = at.previous) {
       if (at.closed != null) {
         CostedPrefix first = at;
         while (first.previous != at.closed.start) {
           first = requireNonNull(first.previous);
         }
-        sides.expect(first.member, (long) (at.closedCost / (MATCH_COST + HASH_COST)));
+        long reads = (long) (at.closedCost / (MATCH_COST + HASH_COST));
+        sides.add(new SideJoins.Expected(first.member, reads));
       }
     }
+    return sides;
   }
 
   /** See {@link ConjunctionMembers#leaves}. */

@@ -45,8 +45,8 @@ final class Lookahead {
       int firstMember,
       boolean mayRestart) {}
 
-  /** An order, and about how many look-ups it saves and takes. */
-  record Advice(JoinStep step, double saving, double cost) {}
+  /** An order, about how many look-ups it saves and takes, and the sides that it counts on. */
+  record Advice(JoinStep step, double saving, double cost, List<SideJoins.Expected> sides) {}
 
   /** An order. One that restarts has its {@code first} member; for the rows in hand that is -1. */
   private record Way(CostedPrefix end, int first, double price) implements Comparable<Way> {
@@ -109,7 +109,7 @@ final class Lookahead {
       way = search(halt.step.placed(), (long) way.price);
     }
     if (way == null) {
-      return new Advice(halt.step, 0, Double.POSITIVE_INFINITY);
+      return new Advice(halt.step, 0, Double.POSITIVE_INFINITY, List.of());
     }
     // The order under way is followed only until it has clearly lost.
     double bar = DETOUR_MARGIN * way.price;
@@ -120,8 +120,7 @@ final class Lookahead {
       onward = onward.then(leg.member());
     }
     CostedPrefix best = onward.least() <= bar ? onward : way.end;
-    best.promiseSides(sides);
-    return new Advice(legs(best), onward.least() - best.least(), best.cost);
+    return new Advice(legs(best), onward.least() - best.least(), best.cost, best.sides());
   }
 
   /** The scouts of a join that has no rows in hand. */

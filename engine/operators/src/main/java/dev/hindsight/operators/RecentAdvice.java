@@ -18,17 +18,17 @@ final class RecentAdvice {
   private static final class Entry {
     final long placed;
     final long situation;
-    final JoinStep order;
+    final Lookahead.Advice advice;
 
     /** How many looks in a row before this one gave the same order. */
     final int agreed;
 
     int takesLeft;
 
-    Entry(long placed, long situation, JoinStep order, int agreed) {
+    Entry(long placed, long situation, Lookahead.Advice advice, int agreed) {
       this.placed = placed;
       this.situation = situation;
-      this.order = order;
+      this.advice = advice;
       this.agreed = agreed;
       takesLeft = agreed;
     }
@@ -38,22 +38,22 @@ final class RecentAdvice {
   private @Nullable Entry @Nullable [] entries;
 
   /** The order to take without a look, if there is one. */
-  @Nullable JoinStep take(Lookahead.Halt halt) {
+  Lookahead.@Nullable Advice take(Lookahead.Halt halt) {
     Entry known = find(halt);
     if (known == null || known.takesLeft <= 0) {
       return null;
     }
     known.takesLeft--;
-    return known.order;
+    return known.advice;
   }
 
   void note(Lookahead.Halt halt, Lookahead.Advice advice) {
     Entry known = find(halt);
     boolean agrees =
-        known != null && advice.cost() <= MOST_COST && areAlike(known.order, advice.step());
+        known != null && advice.cost() <= MOST_COST && areAlike(known.advice.step(), advice.step());
     int agreed = known != null && agrees ? Math.min(MOST_TAKEN_IN_A_ROW, known.agreed + 1) : 0;
     @Nullable Entry[] own = entries == null ? new Entry[1 << PLACE_BITS] : entries;
-    own[placeOf(halt)] = new Entry(halt.step().placed(), situationOf(halt), advice.step(), agreed);
+    own[placeOf(halt)] = new Entry(halt.step().placed(), situationOf(halt), advice, agreed);
     entries = own;
   }
 

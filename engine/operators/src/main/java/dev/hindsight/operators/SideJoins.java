@@ -15,6 +15,9 @@ final class SideJoins {
   /** A side may take so many times the reads that a sample promised. */
   private static final int SURPRISE = 4;
 
+  /** A side that begins at a member, and about how many reads it takes. */
+  record Expected(int member, long reads) {}
+
   private final List<SideJoin> built = new ArrayList<>(0);
 
   // By the member that a side begins with: the reads that it would be worth, and those it failed
@@ -28,9 +31,9 @@ final class SideJoins {
   private long dear;
 
   /** Hears that an order was chosen for a side's sake, though its first rows may be few. */
-  void expect(int member, long reads) {
+  void expect(Expected side) {
     expected = expected.length == 0 ? new long[Plan.Conjunction.MAX_MEMBERS] : expected;
-    expected[member] = Math.max(1, reads);
+    expected[side.member] = Math.max(1, side.reads);
   }
 
   private long promised(int member) {

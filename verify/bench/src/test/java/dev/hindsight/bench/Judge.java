@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
@@ -52,6 +53,7 @@ final class Judge implements AutoCloseable {
   private final SailRepository union = new SailRepository(new MemoryStore());
   private final Map<Statement, Set<Resource>> holders = new HashMap<>();
   private final Map<String, String> answers = new HashMap<>();
+  private final Map<String, String> fixed = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newFixedThreadPool(2);
   private final HttpServer server;
   private long version;
@@ -62,6 +64,13 @@ final class Judge implements AutoCloseable {
     server.createContext("/load", this::load);
     server.setExecutor(threads);
     server.start();
+  }
+
+  /** Has another route answer with a fixed text from now on. */
+  void serve(String path, String text) {
+    if (fixed.put(path, text) == null) {
+      server.createContext(path, exchange -> reply(exchange, 200, fixed.get(path)));
+    }
   }
 
   URI url() {
