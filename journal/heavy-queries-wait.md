@@ -8,10 +8,10 @@ The slowest heavy queries took 2.5 to 5 s, while six clients kept three of eight
 
 There were two causes.
 
-- **Long fibers rested for other heavy queries.** A fiber is light for its first 10 ms, and on a contended machine long fibers leave light ones six times the light load, for the kernel and for other processes. The first 10 ms of every heavy query counted as that load. At 15% of a loop, a long fiber got a tenth of a core, and the rest of the core idled. A collector or a compiler thread is enough to make a machine look contended.
+- **Long fibers rested for other heavy queries.** A fiber is light for its first 10 ms, and on a contended machine long fibers leave light ones six times the light load, for the kernel and for other processes. The first 10 ms of every heavy query counted as that load. At 15% of a loop, a long fiber got a tenth of a core, and the rest of the core idled. A machine counts as contended for a second after a loop has waited for a core.
 - **A query ran on its connection's loop.** With six queries on eight loops, each shares its loop about half of the time.
 
-The heavy-query permits were not a cause: a loop has three, and no query waited for one.
+The heavy-query permits were not a cause: a loop has three, and three clients were enough to show the problem.
 
 ## Options
 

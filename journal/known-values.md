@@ -34,7 +34,7 @@ A group whose BIND makes the variable that joins it ran again for each row. It n
 
 The first version left a filter of the group outside the join. A row whose cast failed then paired with every row before the filter dropped it, and an independent test found queries 6 to 14 times slower than in 0.5.0. Filters now stay with their BINDs.
 
-The cost model then took a hashed group to give one match for each row, so it joined such a group on its key alone, before a pattern that would have bound its subject. With 37% of the casts failing, that took 419 ms where 0.5.0 took 18. A twentieth of the rows are now taken to have no key, and it takes 21. That was timed by hand, and has no test.
+The cost model then took a hashed group to give one match for each row, so it joined such a group on its key alone, before a pattern that would have bound its subject. With 37% of the casts failing, that took 419 ms where 0.5.0 took 18. A twentieth of the rows are now taken to have no key, and it takes 21. `ProductsTest` has two such joins, which do over a hundred times the work without that share.
 
 ## Expressions
 

@@ -34,7 +34,7 @@ Mean times of 12 or 24 queries of a shape, in ms, on a copy of 5 million edges w
 ## What went wrong
 
 - **Cheaper sides made one chain ten times slower.** An order that began with a scan had always looked too cheap, by the fifth cause above. With a cheap side at its end, it now won. A first fix gave each pattern its own counts, but took them from the stores that the pattern would be sent to. A copy gives the matches of all stores.
-- **A wrong guess: a search between two ends looked at its known edges too often.** Spacing the looks by their cost changed nothing that could be measured. Each look follows lists all over memory, so even a few cost more than the exploring. One walk that keeps no edges is 16 times quicker for each edge, and now gets 16 times the edges.
+- **A wrong guess: a search between two ends looked at its known edges too often.** Spacing the looks by their cost changed nothing that could be measured. Each look follows lists all over memory, so even a few cost more than the exploring. One walk that keeps no edges is over ten times quicker for each edge, and now gets 16 times the edges.
 - **A learned plan hid the problem.** For the worst path shape, learning had found a plan that was five times better on average, and took 700 ms for some constants.
 
 ## Not done

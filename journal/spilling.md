@@ -90,6 +90,10 @@ The need is worked out from the catalog's counts, and only for a scan of whole p
 In two tries with a `FILTER` the attempt took about a minute, and once held the replica's loop for a second. A large set is charged before it doubles.
 The catalog adds up the distinct objects of a load's parts and of predicates, so it can overstate them. A wrong refusal is slower, and gives the same answer.
 
+## A test that failed once
+
+`SpillTest.aSortSpillsEarlyWhileOthersHoldTheMemory` once ended with "other requests hold this node's memory". Its bookings show why that can happen. The test's replicas shared the gateway's account. Two fragments computed long keys until they had taken all the room, one gave up, and the gateway began again by itself. The other was cancelled, but still held up to 74 MB while the gateway booked its first. A real gateway starts such a request again when there is room, but the test calls the engine directly. Its replicas now have an account of their own, with as little room. The failure itself did not recur in 33 runs with 35 to 120 MB of room, so this cause is inferred.
+
 ## What failed
 
 - Writing a spilled row's computed key gave it an id, so the spill itself passed the limit. Keys are now evaluated without one.

@@ -1,5 +1,6 @@
 package dev.hindsight.query.run;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -181,14 +182,15 @@ class ProductsTest {
   }
 
   /** A row whose key fails joins every other, so the group must wait until its subject is bound. */
-  @Test
-  void aKeyThatOftenFailsIsNotJoinedOnAlone() {
-    String key = "IF(?n < 2000, <http://www.w3.org/2001/XMLSchema#integer>(?n), ?none)";
-    assertWork(
-        "SELECT * { :u0 :member ?d . ?d :mass ?k ; :code ?c . ?x :xref ?c"
-            + " { ?x :weight ?n BIND(%s AS ?k) } }".formatted(key),
-        ITEMS / 3,
-        100 * ITEMS);
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{ ?p :in ?m BIND(IRI(?m) AS ?k) } ?p :cites ?x",
+        "?p :in ?k . ?p :cites ?q . ?q :cites ?x"
+      })
+  void aKeyThatOftenFailsIsNotJoinedOnAlone(String before) {
+    String group = " { ?x :in ?n BIND(IF(STRLEN(STR(?x)) < 11, ?n, ?none) AS ?k) }";
+    assertWork("SELECT (COUNT(*) AS ?rows) { " + before + group + " }", 1, 100 * PAPERS);
   }
 
   @ParameterizedTest

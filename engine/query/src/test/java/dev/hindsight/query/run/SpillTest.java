@@ -33,13 +33,17 @@ class SpillTest {
   private static final int SUBJECTS = 12_000;
   private static final long QUERY_BYTES = 400 << 10;
 
+  /** As in other processes. A fragment that is given up would else hold the gateway's memory. */
+  private static final MemoryAccount REPLICAS =
+      new MemoryAccount(MemoryAccount.PROCESS.limitBytes());
+
   private static TestFederation federation;
   private static Path scratch;
 
   /** Two stores hold some of the same triples. Only the first has numbers. */
   @BeforeAll
   static void load(@TempDir Path folder, @TempDir Path forSpills) {
-    federation = new TestFederation(folder, 2, 2);
+    federation = new TestFederation(folder, REPLICAS, 2, 2);
     scratch = forSpills;
     Random random = new Random(1);
     List<List<Quad>> stores = List.of(new ArrayList<>(), new ArrayList<>());
@@ -118,12 +122,12 @@ class SpillTest {
 
   @Test
   void aSortSpillsEarlyWhileOthersHoldTheMemory() {
-    MemoryAccount account = MemoryAccount.PROCESS;
     String query =
         "SELECT ?s { ?s :n ?n BIND(CONCAT(STR(?s), '%s') AS ?k) } ORDER BY ?k"
             .formatted("x".repeat(20_000));
-    try (MemoryAccount.Holding others = account.open()) {
-      others.insist(account.limitBytes() / 9 * 8 - account.heldBytes() - (120 << 20));
+    try (MemoryAccount.Holding here = MemoryAccount.PROCESS.open();
+        MemoryAccount.Holding there = REPLICAS.open()) {
+      Stream.of(here, there).forEach(it -> it.insist(it.account().roomBytes() - (120 << 20)));
       assertEquals(SUBJECTS / 5 * 4, answer(query, 1L << 30, scratch).size());
     }
   }
