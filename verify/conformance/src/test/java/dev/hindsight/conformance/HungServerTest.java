@@ -1,10 +1,11 @@
 package dev.hindsight.conformance;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import dev.hindsight.conformance.http.MockServer;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,8 +78,20 @@ class HungServerTest {
         sockets.add(new Socket("127.0.0.1", endpoint.base().getPort()));
         sockets.getLast().getOutputStream().write(request.getBytes(UTF_8));
       }
-      assertTrue(ASKED.tryAcquire(batch, 60, TimeUnit.SECONDS), "held up after " + sent);
+      if (!ASKED.tryAcquire(batch, 60, TimeUnit.SECONDS)) {
+        fail("held up after " + sent + ", with the answers " + answersSoFar());
+      }
     }
+  }
+
+  private List<String> answersSoFar() throws IOException {
+    List<String> answers = new ArrayList<>();
+    for (Socket socket : sockets) {
+      InputStream answer = socket.getInputStream();
+      answers.add(new String(answer.readNBytes(answer.available()), UTF_8));
+    }
+    answers.removeIf(String::isEmpty);
+    return answers;
   }
 
   @Test

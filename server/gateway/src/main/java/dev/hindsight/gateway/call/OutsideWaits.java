@@ -4,6 +4,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.OutOfRoom;
 import dev.hindsight.gateway.http.ClientShares;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.wire.Fiber;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -85,8 +86,10 @@ final class OutsideWaits implements AutoCloseable {
               settleDown(route);
             });
     Future<?> lasting = after(LASTING_MILLIS, exchange.memory()::linger);
+    T result;
     try {
-      return wait.get();
+      // A crowd whose clients have gone must not stand in the loop's queue, as if it were work.
+      result = Fiber.promptly(wait);
     } finally {
       if (brief.cancel(false)) {
         endCount.run();
@@ -96,6 +99,8 @@ final class OutsideWaits implements AutoCloseable {
       stepBack = () -> {};
       memory.close();
     }
+    Fiber.queueUp();
+    return result;
   }
 
   private Future<?> after(long millis, Runnable task) {

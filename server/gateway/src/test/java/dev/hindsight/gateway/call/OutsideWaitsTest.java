@@ -1,5 +1,13 @@
 package dev.hindsight.gateway.call;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
+import java.time.Duration;
+import java.net.Socket;
+import io.netty.channel.EventLoop;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.wire.Fiber;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -25,6 +33,42 @@ class OutsideWaitsTest extends OnOneCall {
 
   private static String awaitTogether(Call call, int waits) {
     return waits == 0 ? "all wait" : await(call, () -> awaitTogether(call, waits - 1));
+  }
+
+  /** In the loop's queue, a crowd whose clients have gone would look like work to come. */
+  @Test
+  void aRequestWhoseWaitHasFailedEndsWithoutQueueing() throws Exception {
+    CompletableFuture<String> reply = new CompletableFuture<>();
+    CompletableFuture<Boolean> waiting = new CompletableFuture<>();
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    steps =
+        call -> {
+          try {
+            return call.awaitServer(
+                "http://far", () -> waiting.complete(true) + Fiber.await(reply));
+          } finally {
+            ended.complete(true);
+          }
+        };
+    try (Socket _ = server.open("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")) {
+      waiting.join();
+      EventLoop loop = server.loops().next();
+      Callable<Boolean> failOnABusyLoop =
+          () -> {
+            Fiber.start(loop, () -> holdTheLoop(Duration.ofMillis(10)));
+            reply.completeExceptionally(new HindsightException(ErrorCode.CANCELLED, "gone"));
+            return ended.isDone();
+          };
+      assertTrue(loop.submit(failOnABusyLoop).get());
+    }
+  }
+
+  private static boolean holdTheLoop(Duration time) {
+    long end = System.nanoTime() + time.toNanos();
+    while (System.nanoTime() - end < 0) {
+      Thread.onSpinWait();
+    }
+    return true;
   }
 
   @Test
