@@ -3,6 +3,7 @@ package dev.hindsight.cli.backup;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Transfers;
+import dev.hindsight.node.config.Usage;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,9 +37,19 @@ public final class BackupCommand implements Callable<Integer> {
   @Option(names = "--follow", description = "Go on adding the changes, every second.")
   boolean follow;
 
+  @Option(
+      names = "--verify",
+      description = "Only read the whole backup, with no cluster, and fail if any of it would not restore.")
+  boolean verify;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     BackupFolder folder = new BackupFolder(path);
+    if (verify) {
+      Usage.require(!follow && store == null, "--verify goes with neither --follow nor --store");
+      Verification.run(folder);
+      return 0;
+    }
     try (GatewayClient client = gateway.connect();
         Closeable _ = folder.lock();
         Saver saver =

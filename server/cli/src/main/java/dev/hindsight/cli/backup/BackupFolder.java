@@ -64,7 +64,7 @@ final class BackupFolder {
   }
 
   /** The newest first. It refuses a folder that has none. */
-  private List<Path> finished() throws IOException {
+  List<Path> finished() throws IOException {
     List<Path> finished =
         places().descendingMap().values().stream().filter(BackupFolder::wasFinished).toList();
     if (finished.isEmpty()) {
@@ -87,7 +87,7 @@ final class BackupFolder {
     }
   }
 
-  private Chain chainIn(Path place) throws IOException {
+  Chain chainIn(Path place) throws IOException {
     String sums = Backup.sums(place);
     Known last = known.get(place);
     if (last == null || !last.sums.equals(sums)) {

@@ -30,6 +30,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 
 /** Backups that grow, and restores to their versions. */
@@ -206,6 +208,41 @@ class GrowingBackupTest extends OnTwoClusters {
     assertEquals(1, run(other, "restore", "--list", saved));
     assertEquals(0, run(other, "restore", saved, "--to", early));
     assertEquals(export(primary), export(other));
+  }
+
+  @Test
+  void verifyingFindsDamageToAnyFileOfAnyBase() throws IOException {
+    write(primary, 1).ok();
+    save();
+    write(primary, 2).ok();
+    save();
+    Path second = saved.resolve("base-2");
+    PathUtils.copyDirectory(saved, folder.resolve("copy"));
+    Files.move(folder.resolve("copy"), second);
+    Files.delete(second.resolve("origin"));
+    assertEquals(0, Shell.run("backup", "--verify", saved).status());
+
+    List<Path> files;
+    try (Stream<Path> all = Files.walk(saved)) {
+      files = all.filter(file -> file.toFile().isFile() && file.toFile().length() > 0).toList();
+    }
+    assertEquals(11, files.size(), files.toString());
+    for (Path file : files) {
+      byte[] whole = Files.readAllBytes(file);
+      byte[] damaged = whole.clone();
+      damaged[whole.length / 2] ^= 1;
+      Files.write(file, damaged);
+      assertEquals(1, Shell.run("backup", "--verify", saved).status(), file.toString());
+      Files.write(file, whole);
+    }
+  }
+
+  @Test
+  void theBackupsOfEveryReleaseVerify() throws IOException {
+    for (Path old : Folders.list(Path.of("src/test/old-backups"))) {
+      Shell verified = Shell.run("backup", "--verify", old);
+      assertEquals(0, verified.status(), old + ": " + verified.error());
+    }
   }
 
   @Test
