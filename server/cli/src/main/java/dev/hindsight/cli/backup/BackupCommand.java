@@ -39,7 +39,8 @@ public final class BackupCommand implements Callable<Integer> {
 
   @Option(
       names = "--verify",
-      description = "Only read the whole backup, with no cluster, and fail if any of it would not restore.")
+      description =
+          "Only read the whole backup, with no cluster, and fail if any of it would not restore.")
   boolean verify;
 
   @Override

@@ -1,18 +1,18 @@
 package dev.hindsight.gateway.call;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Callable;
-import java.time.Duration;
-import java.net.Socket;
-import io.netty.channel.EventLoop;
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.wire.Fiber;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.wire.Fiber;
+import io.netty.channel.EventLoop;
+import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
