@@ -43,7 +43,9 @@ final class ShardCall implements StoreCall {
    */
   private static final long LEAST_HEDGE_NANOS = 6_000_000;
 
-  private static final int MOST_HOLDERS_TRIED = 3;
+  private static final int MOST_LIGHT_BYTES = 4096;
+ private static final int MOST_LIGHT_ENTRIES = 10_000;
+ private static final int MOST_HOLDERS_TRIED = 3;
 
   /** Once its replicas have been silent for this long, a hedge needs no budget. */
   private static final long OVERDUE_NANOS = ReplicaSelector.OVERDUE_NANOS;
@@ -333,11 +335,16 @@ final class ShardCall implements StoreCall {
   }
 
   private long usualPatienceNanos() {
-    if (!isOfPart || chosen >= 0 || attempts.size() != 1) {
+    if (!isOfPart || chosen >= 0 || attempts.size() != 1 || !isLight()) {
       return HEDGE_NANOS;
     }
     long typical = replicas.nodes()[attempts.getFirst().replica].typicalNanos();
     return Math.clamp(2 * typical, LEAST_HEDGE_NANOS, HEDGE_NANOS);
+  }
+
+  /** A heavy fragment is late by its own work, which a hedge would only repeat. */
+  private boolean isLight() {
+    return request.length <= MOST_LIGHT_BYTES && run.entriesRead() <= MOST_LIGHT_ENTRIES;
   }
 
   private boolean hasOthers() {

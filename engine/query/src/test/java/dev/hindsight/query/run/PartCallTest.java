@@ -121,7 +121,19 @@ class PartCallTest {
   }
 
   @Test
-  void shardsAnswerIfAllHoldersAreSilent() {
+  void aPastVersionIsReadFromTheShardsThatHaveMovedOn() {
+    long version = stores.catalog().version();
+    stores.insert(0, IntStream.range(0, 50).mapToObj(i -> TestFederation.quad(0, "n" + i, "p", "o")).toList());
+    Query now = onTables(ALL);
+    Query past = now.replay(now.catalog().skippedTo(version, Map.of()), now.deadline());
+
+    assertEquals(2000, stores.select(engine, past, new ArrayList<>()).size());
+    assertEquals(0, stores.servedByTables());
+    assertEquals(2050, stores.select(engine, now, new ArrayList<>()).size());
+    assertEquals(2, stores.servedByTables());
+  }
+
+  @Test void shardsAnswerIfAllHoldersAreSilent() {
     stores.pause("s0-t1");
     stores.pause("s0-t2");
     assertEquals(counts(stores.select(ALL)), counts(stream(ALL)));

@@ -46,6 +46,7 @@ class RewriteDifferentialTest {
   /** Both judges have faults, so in one of so many cases they may both differ. */
   private static final int CASES_PER_DISPUTE = 100;
 
+  private static final String ON_TABLES = "fragments on the stores' tables";
   private static final String SPLIT = "with a disjunction split";
   private static final String SPELLED = "with an IRI looked up by its text";
 
@@ -83,6 +84,7 @@ class RewriteDifferentialTest {
         failures.isEmpty(), () -> failures.size() + " wrong answers:\n" + shortest(failures));
     assertTrue(
         disputes.size() <= 1 + tallies.get("judged") / CASES_PER_DISPUTE, () -> shortest(disputes));
+    assertTrue(tallies.get(ON_TABLES) > 0, tallies::toString);
     if (taken.containsKey(RewriteForm.LOOK_UPS)) {
       assertTrue(tallies.containsKey(SPLIT) && tallies.containsKey(SPELLED), tallies::toString);
     }
@@ -161,6 +163,7 @@ class RewriteDifferentialTest {
               }
             });
       }
+      tallies.merge(ON_TABLES, (int) federation.servedByTables(), Integer::sum);
     }
   }
 
