@@ -27,7 +27,7 @@ SIMTABLE
 
 - **A plan made for the parts.** Where one part is a whole store, joins of different subjects could run there. Such a fragment means nothing to a shard, so a lost holder would cost a long answer its rows. The stand-in needs 3.6 rounds with 24 shards and with 113, so it would gain none. Heavy queries would gain.
 - **Following the replicas' own deliveries.** A node gets those only for its own shards, and a part has others too. The ledger's feed has them all, and the copy already follows it.
-- **The feed as gateways get it.** It holds a commit back for up to 750 ms, to ride with the answer to a snapshot, and a holder takes no snapshots. The first request after each write would have waited for a round of the ledger. A holder now asks for each commit to be pushed at once. A miss still takes a snapshot after 2 ms.
+- **The feed as gateways get it.** It holds a commit back for up to 750 ms, to ride with the answer to a snapshot, and a holder takes no snapshots. The first request after each write would have waited for a round of the ledger. A busy holder now asks for each commit to be pushed at once. A miss still takes a snapshot after 2 ms. Quiet holders are pushed nothing more, since the relays also serve every gateway.
 - **The gateway sends the commits with its request.** Each of 128 loops would send each holder the same commits.
 - **Saving the tables.** It would compete with the log's syncs, confuse the count of a disk's room, and leave a `--no-copy` store's data in one more place. A peer lends them from memory.
 - **Only a store's own nodes.** A small, popular store has one shard and so three nodes. The simulator's busiest core was then 61% to 67% busy, against 30% with other stores' nodes. So a store that may be copied gets those, once its own are too few.

@@ -1,5 +1,6 @@
 package dev.hindsight.copy.parts;
 
+import java.util.concurrent.atomic.LongAdder;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -48,6 +49,12 @@ public final class StoreTables implements ShardViews, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StoreTables.class);
   private static final long TICK_MILLIS = 100;
 
+  /**
+   * With so many requests a second, a push of each commit costs the ledger and its relays less than
+   * the snapshots that requests would take for it.
+   */
+  private static final int EAGER_REQUESTS = 20;
+
   /** A node's memory for tables. */
   public interface Memory {
     /**
@@ -75,7 +82,9 @@ public final class StoreTables implements ShardViews, AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("tables-closing").factory());
 
   private final AtomicBoolean following = new AtomicBoolean();
-  private volatile @Nullable Catalog heard;
+  private final LongAdder requests = new LongAdder();
+ private volatile @Nullable Catalog heard;
+ private volatile boolean isOftenAsked;
 
   // The timer's own.
   private Map<StorePart, List<String>> assigned = Map.of();
@@ -124,8 +133,7 @@ public final class StoreTables implements ShardViews, AutoCloseable {
     Catalog known = heard;
     StorePart part = known == null ? null : StorePart.of(number, known.layout());
     PartCopy copy = part == null ? null : parts.get(part);
-    if (copy != null) {
-      return copy.open(number, history, version, lastCommit);
+    if (copy != null) { requests.increment(); return copy.open(number, history, version, lastCommit);
     }
     var _ = catchUp();
     return CompletableFuture.failedFuture(lacksPart());
@@ -146,6 +154,7 @@ public final class StoreTables implements ShardViews, AutoCloseable {
     if (following.compareAndSet(false, true)) {
       ledger.listen(feed);
       timer.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+ timer.scheduleWithFixedDelay(() -> isOftenAsked = requests.sumThenReset() >= EAGER_REQUESTS, 1, 1, TimeUnit.SECONDS);
     }
     return ledger.snapshot();
   }
@@ -240,6 +249,11 @@ public final class StoreTables implements ShardViews, AutoCloseable {
   private Network peersOf(StorePart part) {
     return new ForwardingNetwork(network) {
       @Override
+      public boolean isSilent(String node) {
+        return network.isSilent(node);
+      }
+
+      @Override
       public CompletableFuture<byte[]> call(
           String node, Service service, byte[] request, long timeoutMillis) {
         return service == Service.COPY
@@ -261,7 +275,7 @@ public final class StoreTables implements ShardViews, AutoCloseable {
 
     @Override
     public boolean isEager() {
-      return !parts.isEmpty();
+      return isOftenAsked;
     }
 
     @Override
