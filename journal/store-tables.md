@@ -21,7 +21,24 @@ CPU time falls much less than requests do. Among eight processes, the requests o
 
 A simulator replayed the baseline plans' requests on 64 gateways and 163 replica nodes of two cores, with a round trip of 2 ms, 0.6 ms of CPU for a request and its reply, and 2% of each core lost in stalls of 18 ms. It gives the shards a p50 of 31 ms at 4,000 queries a second, where the real machines had 32 to 37. Its tail is too kind: 98 ms against 185 to 252. Parts have up to six shards, which is what 70% of 3.2 GB holds.
 
-SIMTABLE
+| At 15,000 queries a second | p50, ms | p99, ms | The busiest core of a store |
+|---|---|---|---|
+| 113 shards | 92 | 320 | 98% |
+| 30 parts, three holders each | 31 | 385 | 106% |
+| With the store's own nodes, by load | 22 | 65 | 61% |
+| With other stores' nodes too | 22 | 63 | 30% |
+| And a hedge after 6 ms: **as built** | 22 | 71 | 33% |
+| The same, with each loop keeping to one holder | 22 | 64 | 48% |
+| The same, in 39 parts | 23 | 79 | 34% |
+| The same, with 100 gateways and 127 replica nodes | 21 | 57 | 33% |
+
+Each is one run of two seconds, and a p99 varies by about 5 ms. So the simulator says that **the rate is within reach, and a p99 of 40 ms is not.** The slowest queries make eleven rounds, which with the snapshot and the client take over 40 ms of this network however idle it is. Only fewer rounds would help. The baseline sends 10.3 requests a query to 30 parts, and 13.0 to 39, so the memory for tables matters.
+
+The early hedge gains nothing here, where no machine is slow for long. It is kept for hosts that take 40% of a machine, as real ones did, and was not measured on those.
+
+## Heavy queries
+
+The heavy workload at 5 million edges, with four shards for each store, sent about a third of the requests with tables. Its CPU time was no lower: 185, 231 and 186 ms a query, against 161, 235 and 159 from the shards. The machine was very busy, and tables were still being built in two of those runs, so that shows neither a gain nor a loss. A heavy query's cost is its terms, and not its packets. So a store of one shard gets tables only if it needs more nodes.
 
 ## Options that lost
 

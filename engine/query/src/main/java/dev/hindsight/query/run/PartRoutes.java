@@ -58,12 +58,14 @@ final class PartRoutes {
   }
 
   /**
-   * An update reads the shards, so that derived data can never spoil what is written. So does a past
-   * version that the part has moved on from, since shards keep one only while it is read there.
+   * An update reads the shards, so that derived data can never spoil what is written. So does a
+   * past version that the part has moved on from, since shards keep one only while it is read
+   * there.
    */
   private static boolean isUsable(QueryRun run, Route route, int store) {
     Catalog catalog = run.query().catalog();
- if (run.query().transaction() != null || StorePart.lastCommit(catalog, route.shards) > catalog.version()) {
+    if (run.query().transaction() != null
+        || StorePart.lastCommit(catalog, route.shards) > catalog.version()) {
       return false;
     }
     if (run.avoidsTablesOf(store) || !route.holders.hasAnyToAsk(Time.nanos())) {

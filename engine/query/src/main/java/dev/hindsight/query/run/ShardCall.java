@@ -44,8 +44,8 @@ final class ShardCall implements StoreCall {
   private static final long LEAST_HEDGE_NANOS = 6_000_000;
 
   private static final int MOST_LIGHT_BYTES = 4096;
- private static final int MOST_LIGHT_ENTRIES = 10_000;
- private static final int MOST_HOLDERS_TRIED = 3;
+  private static final int MOST_LIGHT_ENTRIES = 10_000;
+  private static final int MOST_HOLDERS_TRIED = 3;
 
   /** Once its replicas have been silent for this long, a hedge needs no budget. */
   private static final long OVERDUE_NANOS = ReplicaSelector.OVERDUE_NANOS;

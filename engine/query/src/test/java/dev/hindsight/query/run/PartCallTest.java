@@ -57,7 +57,12 @@ class PartCallTest {
   }
 
   private void newEngine() {
-    engine = new QueryEngine(stores, Endpoints.NONE, new QueryEngine.Limits(64, 64, 1L << 30, 1L << 31, Long.MAX_VALUE), folder);
+    engine =
+        new QueryEngine(
+            stores,
+            Endpoints.NONE,
+            new QueryEngine.Limits(64, 64, 1L << 30, 1L << 31, Long.MAX_VALUE),
+            folder);
   }
 
   @AfterEach
@@ -88,7 +93,6 @@ class PartCallTest {
       assertEquals(counts(stores.select(text)), counts(stream(text)), text);
     }
     assertNotEquals(0L, engine.metrics().get("hindsight_table_fallbacks_total"));
-    
   }
 
   @ParameterizedTest
@@ -125,9 +129,11 @@ class PartCallTest {
   @Test
   void aPastVersionIsReadFromTheShardsThatHaveMovedOn() {
     long version = stores.catalog().version();
-    stores.insert(0, IntStream.range(0, 50).mapToObj(i -> TestFederation.quad(0, "n" + i, "p", "o")).toList());
+    stores.insert(
+        0,
+        IntStream.range(0, 50).mapToObj(i -> TestFederation.quad(0, "n" + i, "p", "o")).toList());
     long served = stores.servedByTables();
- Query now = onTables(ALL);
+    Query now = onTables(ALL);
     Query past = now.replay(now.catalog().skippedTo(version, Map.of()), now.deadline());
 
     assertEquals(2000, stores.select(engine, past, new ArrayList<>()).size());
@@ -136,7 +142,8 @@ class PartCallTest {
     assertTrue(stores.servedByTables() > served);
   }
 
-  @Test void shardsAnswerIfAllHoldersAreSilent() {
+  @Test
+  void shardsAnswerIfAllHoldersAreSilent() {
     stores.pause("s0-t1");
     stores.pause("s0-t2");
     assertEquals(counts(stores.select(ALL)), counts(stream(ALL)));

@@ -1,6 +1,5 @@
 package dev.hindsight.copy.parts;
 
-import java.util.concurrent.atomic.LongAdder;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -34,6 +33,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
@@ -83,8 +83,8 @@ public final class StoreTables implements ShardViews, AutoCloseable {
 
   private final AtomicBoolean following = new AtomicBoolean();
   private final LongAdder requests = new LongAdder();
- private volatile @Nullable Catalog heard;
- private volatile boolean isOftenAsked;
+  private volatile @Nullable Catalog heard;
+  private volatile boolean isOftenAsked;
 
   // The timer's own.
   private Map<StorePart, List<String>> assigned = Map.of();
@@ -133,7 +133,9 @@ public final class StoreTables implements ShardViews, AutoCloseable {
     Catalog known = heard;
     StorePart part = known == null ? null : StorePart.of(number, known.layout());
     PartCopy copy = part == null ? null : parts.get(part);
-    if (copy != null) { requests.increment(); return copy.open(number, history, version, lastCommit);
+    if (copy != null) {
+      requests.increment();
+      return copy.open(number, history, version, lastCommit);
     }
     var _ = catchUp();
     return CompletableFuture.failedFuture(lacksPart());
@@ -154,7 +156,8 @@ public final class StoreTables implements ShardViews, AutoCloseable {
     if (following.compareAndSet(false, true)) {
       ledger.listen(feed);
       timer.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
- timer.scheduleWithFixedDelay(() -> isOftenAsked = requests.sumThenReset() >= EAGER_REQUESTS, 1, 1, TimeUnit.SECONDS);
+      timer.scheduleWithFixedDelay(
+          () -> isOftenAsked = requests.sumThenReset() >= EAGER_REQUESTS, 1, 1, TimeUnit.SECONDS);
     }
     return ledger.snapshot();
   }
