@@ -33,7 +33,7 @@ The first row is like the large run, and the model gives its factor of five. Wid
 
 ## Giving way
 
-[Low priorities were tried before](prepared-loads.md#giving-way-to-queries-tried-and-not-kept), and stopped whole processes. A large merge now compares its CPU time with the clock every 10 ms. If it was kept waiting, it sleeps four times as long, but at most twice as long as it worked. So it needs no count of queries, gives way to other processes too, and takes at most three times as long. It does not rest while a load or a split waits for it.
+[Low priorities were tried before](prepared-loads.md#giving-way-to-queries-tried-and-not-kept), and stopped whole processes. A large merge now compares its CPU time with the clock every 10 ms. If it was kept waiting, it sleeps four times as long, but at most twice as long as it worked. So it needs no count of queries, gives way to other processes too, and takes at most three times as long. It does not rest while a load or a split waits for it. What that gains queries was not measured.
 
 ## The small load
 
@@ -45,5 +45,14 @@ The first row is like the large run, and the model gives its factor of five. Wid
 | Quads were encrypted into a scratch file and read back | 0.9 | A 64th of the heap, up to 128 MiB, holds them instead |
 | The JVM uses AES instructions only after 5,000 to 30,000 calls | 0.7 | A process takes its first 60,000 steps a block at a time |
 | The statistics' heaps of objects; checking UTF-8 and counting lines by the byte | 0.4; 0.6 | Arrays; a word at a time. These were as slow in 5d7bee32. |
+
+| Seconds, alternating | 5d7bee32 | Before | Now |
+|---|---|---|---|
+| 2 million edges on four cores | 5.0, 5.2, 5.3 | 6.7, 7.1, 7.2 | |
+| Those cores, while they were busier | 6.3, 6.0 | | 5.9, 7.3 |
+| 2 million on 32 cores | 1.6, 1.8, 1.7, 1.5 | | 2.1, 2.0, 2.1, 2.2 |
+| 30 million on 32 cores | 7.7, 7.8 | | 7.8, 9.5 |
+
+The CPU time is now that of 5d7bee32. **With cores to spare, a new cluster's first load still takes 0.4 s longer.** Starting the cipher is 0.1 of that, and the rest was not traced.
 
 **A wrong guess:** that further syncs were the cost. And once the scratch file was gone, the cipher's slow start only moved to the segments.

@@ -14,8 +14,8 @@ final class GroupCommitWindow {
   private static final long SPARE_MICROS = 1_000;
   private static final long SPARE_MICROS_PER_KEEPER = 30;
 
-  private static final long FULL_MICROS = 5_000;
-  private static final long FULL_MICROS_PER_KEEPER = 150;
+  private static final long FULL_MICROS = 8_000;
+  private static final long FULL_MICROS_PER_KEEPER = 110;
 
   /** Each gateway gets an entry's writes as one block of the feed, and small ones pack badly. */
   private static final long MICROS_PER_GATEWAY = 20;

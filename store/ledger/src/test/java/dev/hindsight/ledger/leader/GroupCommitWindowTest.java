@@ -17,8 +17,8 @@ class GroupCommitWindowTest {
   void widensWithKeepersAndWithBusyCores() {
     assertEquals(1_090, after(100, 3, 0.2).dueMicros());
     assertEquals(3_160, after(100, 72, 0.2).dueMicros());
-    assertEquals(5_450, after(100, 3, 0.9).dueMicros());
-    assertEquals(15_800, after(100, 72, 0.9).dueMicros());
+    assertEquals(8_330, after(100, 3, 0.9).dueMicros());
+    assertEquals(15_920, after(100, 72, 0.9).dueMicros());
     assertEquals(20_000, after(100, 192, 0.9).dueMicros());
   }
 
@@ -57,6 +57,6 @@ class GroupCommitWindowTest {
     GroupCommitWindow window = after(100, 72, 1);
     window.marked();
     window.marked();
-    assertEquals(2 * 15_800, window.dueMicros());
+    assertEquals(2 * 15_920, window.dueMicros());
   }
 }
