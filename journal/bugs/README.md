@@ -726,6 +726,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A load of very many graphs could not commit beside a steady rival](wide-load-starves-beside-new-graphs.md)
 - [Nodes that reached only the ledger's followers could not write](writes-stop-while-cut-from-the-leader.md)
 - [Without the ledger's majority, a write waited twelve seconds](writes-wait-for-dead-ledger.md)
+- [A store that took the id of a lost branch's store was fenced](reused-store-id-fences-a-new-store.md)
 
 ### `store/replica`
 

@@ -3,6 +3,7 @@ package dev.hindsight.ledger.keeper;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
@@ -263,7 +264,7 @@ final class KeeperLog implements AutoCloseable {
         old == null || own == null
             ? List.of()
             : Stream.concat(
-                    metadata.alsoKeeping(keeps).keeps().stream()
+                    metadata.alsoKeeping(knownTo(own, keeps, incoming)).keeps().stream()
                         .flatMap(store -> fenceFor(store, next, serving.contains(store.name()))),
                     LostDrops.in(old, incoming).stream()
                         .flatMap(store -> fenceFor(store, next, false)))
@@ -286,6 +287,17 @@ final class KeeperLog implements AutoCloseable {
         Folders.delete(pathOf(replaced));
       }
     }
+  }
+
+  /** Those of the next log's stores that an old one may have. It reads the next only if it must. */
+  private static List<Store> knownTo(LogOutline own, List<Store> stores, LogFolder next)
+      throws IOException {
+    LogOutline other = requireNonNull(next.outline());
+    if (stores.stream().allMatch(store -> own.lostIn(other, store.id(), false).isEmpty())) {
+      return stores;
+    }
+    Catalog present = LostDrops.lastCatalogOf(next);
+    return stores.stream().filter(store -> !NewStores.isNewerThan(own, store, present)).toList();
   }
 
   /** See {@link LogOutline#lostIn}. */

@@ -39,7 +39,7 @@ final class LostDrops {
         .toList();
   }
 
-  private static Catalog lastCatalogOf(LogFolder log) throws IOException {
+  static Catalog lastCatalogOf(LogFolder log) throws IOException {
     KeptLog.Reader reader = new KeptLog.Reader(KeptLog.Observer.NONE);
     log.readAll(reader::add);
     reader.log().playOut(KeptLog.Observer.NONE);

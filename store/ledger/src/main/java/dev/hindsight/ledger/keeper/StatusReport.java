@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.keeper;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
@@ -91,6 +92,11 @@ public record StatusReport(
             metadata.keeps().stream()
                 .filter(kept -> kept.name().equals(store))
                 .flatMap(kept -> own.lostIn(other, kept.id(), heard).stream()));
+  }
+
+  /** As {@link #asKeeperOf(Store)}, unless its log cannot have heard of that store. */
+  public StatusReport asKeeperOf(Store store, Catalog present) {
+    return hasLog(own -> NewStores.isNewerThan(own, store, present)) ? this : asKeeperOf(store);
   }
 
   /** As that of a store's keeper, whatever its own log has made of that. */

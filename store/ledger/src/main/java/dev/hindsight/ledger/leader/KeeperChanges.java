@@ -189,7 +189,7 @@ final class KeeperChanges {
                         metadata.logState().compareTo(LogState.RESTARTED) <= 0
                             && isFromBefore.test(metadata))
                 && requireNonNull(reports.get(keeper))
-                    .asKeeperOf(store)
+                    .asKeeperOf(store, view.catalog())
                     .lostIn(view.outline(), store.name(), false)
                     .findAny()
                     .isEmpty();
@@ -199,7 +199,7 @@ final class KeeperChanges {
     reports.forEach(
         (node, report) ->
             report
-                .asKeeperOf(store)
+                .asKeeperOf(store, view.catalog())
                 .lostIn(view.outline(), store.name(), heard)
                 .filter(entry -> !view.membership().isSalvaged(store.id(), entry))
                 .forEach(entry -> lost.put(node, entry)));
