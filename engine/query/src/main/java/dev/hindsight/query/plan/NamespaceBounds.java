@@ -1,10 +1,10 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.catalog.Namespaces;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** By variable, sets of namespaces that its term must be in for a row to survive. */
 final class NamespaceBounds {
@@ -23,7 +23,9 @@ final class NamespaceBounds {
   void add(int slot, Namespaces bound) {
     List<Namespaces> known = of(slot);
     if (known.size() < MOST_PER_VARIABLE && !known.contains(bound)) {
-      bySlot.put(slot, Stream.concat(known.stream(), Stream.of(bound)).toList());
+      List<Namespaces> more = new ArrayList<>(known);
+      more.add(bound);
+      bySlot.put(slot, more);
     }
   }
 
