@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.github.luben.zstd.ZstdIOException;
+import com.github.luben.zstd.ZstdInputStream;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.RunClock;
 import java.io.BufferedReader;
@@ -38,6 +40,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +89,11 @@ public final class Gateways implements AutoCloseable {
   }
 
   private record Target(URI address, AtomicInteger inFlight) {}
+
+  /** Requests accept these in turn. */
+  private static final List<String> CODINGS = List.of("identity", "zstd", "gzip");
+
+  private final AtomicInteger sent = new AtomicInteger();
 
   /** By number. Those that were added follow the first ones, and stay when they are retired. */
   private final List<Target> targets = new CopyOnWriteArrayList<>();
@@ -232,6 +241,8 @@ public final class Gateways implements AutoCloseable {
     if (token != null && !request.headers().contains("Authorization")) {
       http.header("Authorization", "Bearer " + token);
     }
+    http.header(
+        "Accept-Encoding", CODINGS.get(Math.floorMod(sent.getAndIncrement(), CODINGS.size())));
     long start = clock.micros();
     Future<Reply> reply =
         threads.submit(() -> exchange(request, http.build(), start, gateway, lines));
@@ -243,6 +254,7 @@ public final class Gateways implements AutoCloseable {
       String code =
           switch (failure.getCause()) {
             case ConnectException _, HttpConnectTimeoutException _ -> Exchange.NO_CONNECTION;
+            case ZipException _, ZstdIOException _ -> Exchange.MALFORMED;
             case IOException _ -> Exchange.BROKEN;
             case null, default -> Exchange.MALFORMED;
           };
@@ -283,7 +295,7 @@ public final class Gateways implements AutoCloseable {
         client.send(http, HttpResponse.BodyHandlers.ofInputStream());
     Function<String, String> header = name -> response.headers().firstValue(name).orElse("");
     int status = response.statusCode();
-    try (var body = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
+    try (var body = new BufferedReader(new InputStreamReader(decoded(response), UTF_8))) {
       // A graph that holds no triple does not exist.
       if (status == 404 && request.isAboutData() && request.method().equals("GET")) {
         long version = Long.parseLong(header.apply("Hindsight-Version"));
@@ -321,6 +333,14 @@ public final class Gateways implements AutoCloseable {
               problem.path("detail").asText(),
               0));
     }
+  }
+
+  private static InputStream decoded(HttpResponse<InputStream> response) throws IOException {
+    return switch (response.headers().firstValue("Content-Encoding").orElse("")) {
+      case "zstd" -> new ZstdInputStream(response.body());
+      case "gzip" -> new GZIPInputStream(response.body());
+      default -> response.body();
+    };
   }
 
   private Reply failed(long start, int gateway, String code, String detail) {
