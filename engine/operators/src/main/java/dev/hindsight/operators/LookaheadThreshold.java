@@ -11,7 +11,7 @@ final class LookaheadThreshold {
   private static final int MOST_TIMES_THE_LEAST = 16;
 
   /** What looking costs, in index look-ups. */
-  static final double WORTHWHILE_SAVING = 200;
+  static final double WORTHWHILE_SAVING = 800;
 
   private final int least;
   private final AtomicIntegerArray rows;
