@@ -36,7 +36,6 @@ public final class Dictionary {
   private final AddedTerms added;
   private volatile LaterRuns later;
   private final SortedRun base;
-  private final FoundTerms found;
   private final ShardView.SortedTerms sorted;
 
   // Under the lock.
@@ -46,7 +45,6 @@ public final class Dictionary {
 
   Dictionary(SortedRun base, Allocator allocator) {
     this.base = base;
-    found = new FoundTerms(base);
     later = new LaterRuns(base.count + 1);
     sorted = new ShardView.SortedTerms(base.count);
     added = new AddedTerms(allocator);
@@ -110,7 +108,7 @@ public final class Dictionary {
   private int findInBase(byte[] array, int offset, int length, Slice spare) {
     // With a last byte that is not 0, the key gives the length too.
     if (length == 0 || length > Integer.BYTES || array[offset + length - 1] == 0) {
-      return 1 + found.find(array, offset, length, spare);
+      return 1 + base.find(array, offset, length, spare);
     }
     int key = 0;
     for (int at = 0; at < length; at++) {
@@ -179,7 +177,7 @@ public final class Dictionary {
 
   /** What it takes beside its blobs. */
   public long heapBytes() {
-    return added.heapBytes() + later.heapBytes + found.bytes();
+    return added.heapBytes() + later.heapBytes;
   }
 
   /** What the terms of the build take. */
