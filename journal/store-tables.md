@@ -40,6 +40,18 @@ The early hedge gains nothing here, where no machine is slow for long. It is kep
 
 The heavy workload at 5 million edges, with four shards for each store, sent about a third of the requests with tables. Its CPU time was no lower: 185, 231 and 186 ms a query, against 161, 235 and 159 from the shards. The machine was very busy, and tables were still being built in two of those runs, so that shows neither a gain nor a loss. A heavy query's cost is its terms, and not its packets. So a store of one shard gets tables only if it needs more nodes.
 
+## The scenarios
+
+`hostile` at 2 million edges, with `copies=off` and 300 queries a second. Its 20 processes shared five cores of a machine whose load average was about 90. Three stores had several shards, and tables.
+
+| Scenario | Targets met | Missed |
+|---|---|---|
+| `contention` | 3 of 3 | |
+| `staleness` | 5 of 6 | Some second's p99 passed 40 ms until 21 s after the load. From 5 s on, the p99 was 35. |
+| `thrash` | 13 of 14 | Some second's p99 passed 40 ms until 13 s after the last pause. An earlier run missed that too. |
+
+No pause, load or slowness changed a placement. The misses were not traced, and need a run on a quiet machine.
+
 ## Options that lost
 
 - **A plan made for the parts.** Where one part is a whole store, joins of different subjects could run there. Such a fragment means nothing to a shard, so a lost holder would cost a long answer its rows. The stand-in needs 3.6 rounds with 24 shards and with 113, so it would gain none. Heavy queries would gain.
