@@ -430,6 +430,7 @@ public final class Gateway implements AutoCloseable {
         settings.leastTriples(), () -> admission.count(Admission.Kind.LOAD, false) > 0);
     Warmup warmup = Warmup.start(warmupHost, settings, replayed);
     probes.unreadyWhile(warmup::holdsBack);
+    server.balancers().turnAwayWhile(warmup::holdsBack);
     return warmup;
   }
 

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -239,6 +240,14 @@ class BalancersTest {
       awaitAnswers(client, Set.of("NOT_READY"));
       first.balancers().probe(() -> CompletableFuture.completedFuture(true));
       awaitAnswers(client, Set.of("0"));
+
+      AtomicBoolean warming = new AtomicBoolean(true);
+      last.balancers().turnAwayWhile(warming::get);
+      last.balancers().probe(() -> CompletableFuture.completedFuture(true));
+      first.balancers().probe(failing);
+      awaitAnswers(client, Set.of("NOT_READY"));
+      warming.set(false);
+      awaitAnswers(client, Set.of("2"));
     } finally {
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
     }

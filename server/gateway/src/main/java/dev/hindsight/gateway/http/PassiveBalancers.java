@@ -11,14 +11,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLParameters;
 
 /**
- * Turns away the balancers that ask no {@code /ready}, while the gateway is cut off. For any
- * thread.
+ * Turns away the balancers that ask no {@code /ready}, while the gateway is cut off or warming up.
+ * For any thread.
  *
  * <p>nginx takes a POST elsewhere only if it has not sent it, so it is the TLS handshake that must
  * fail. A balancer asks for that with a header, which gives the server name that its handshakes
@@ -35,6 +36,7 @@ public final class PassiveBalancers {
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MOST_ADDRESSES).build();
   private final Set<ClientConnection> connections = ConcurrentHashMap.newKeySet();
   private volatile boolean cutOff;
+  private volatile BooleanSupplier warming = () -> false;
   private CompletableFuture<?> probing = CompletableFuture.completedFuture(null);
 
   /**
@@ -46,9 +48,20 @@ public final class PassiveBalancers {
     }
   }
 
+  /** A balancer shows itself by a request, so its first few are answered all the same. */
+  public void turnAwayWhile(BooleanSupplier isWarming) {
+    warming = isWarming;
+  }
+
   private void found(boolean failed) {
     cutOff = failed;
-    for (ClientConnection connection : failed ? connections : Set.<ClientConnection>of()) {
+    if (failed) {
+      drainAll();
+    }
+  }
+
+  private void drainAll() {
+    for (ClientConnection connection : connections) {
       connections.remove(connection);
       connection.channel.eventLoop().execute(connection::drain);
     }
@@ -60,6 +73,9 @@ public final class PassiveBalancers {
     if (name != null && name.length() <= LONGEST_NAME && connections.add(connection)) {
       names.put(peerOf(connection.channel), name);
       connection.channel.closeFuture().addListener(_ -> connections.remove(connection));
+      if (warming.getAsBoolean()) {
+        drainAll();
+      }
     }
   }
 
@@ -67,7 +83,7 @@ public final class PassiveBalancers {
    * Has a new connection's handshake fail if it is such a balancer's, and that is to go elsewhere.
    */
   SslHandler screened(SslHandler tls, Channel channel) {
-    String name = cutOff ? names.getIfPresent(peerOf(channel)) : null;
+    String name = cutOff || warming.getAsBoolean() ? names.getIfPresent(peerOf(channel)) : null;
     if (name != null) {
       SSLParameters parameters = tls.engine().getSSLParameters();
       parameters.setSNIMatchers(

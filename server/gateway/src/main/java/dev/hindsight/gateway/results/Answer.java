@@ -35,7 +35,7 @@ public abstract sealed class Answer implements ResultSink
           .map(source -> AsciiString.cached(source.name().toLowerCase(Locale.ROOT)))
           .toList();
 
-  private static final AsciiString SERVED = AsciiString.cached("Hindsight-Served");
+  public static final AsciiString SERVED = AsciiString.cached("Hindsight-Served");
   private static final List<AsciiString> SERVERS =
       Stream.of(Served.values()).map(by -> AsciiString.cached(by.label())).toList();
 

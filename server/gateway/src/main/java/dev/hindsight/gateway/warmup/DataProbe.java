@@ -12,6 +12,7 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import java.util.ArrayList;
@@ -78,11 +79,16 @@ record DataProbe(QueryRunner runner, Catalog catalog, ServingCopy copy) {
     return term.kind() == TermKind.IRI ? term.namespace() | 1 << 30 : LITERAL;
   }
 
-  /** Those that it finds within a few seconds. It blocks. */
+  /** Those that it finds within a few seconds, in the serving copy if there is one. It blocks. */
   List<Link> links() {
     Deadline deadline = Deadline.afterMillis(PROBING_MILLIS);
     List<Link> links = new ArrayList<>();
+    Coverage copied = copy.at(catalog).coverage();
     catalog.summary().predicates().stream()
+        .filter(
+            predicate ->
+                copied == Coverage.NONE
+                    || (copied.stores(predicate) & catalog.summary().stores(predicate)) != 0)
         .map(predicate -> Map.entry(predicate, catalog.triples(predicate)))
         .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
         .limit(MOST_PREDICATES)

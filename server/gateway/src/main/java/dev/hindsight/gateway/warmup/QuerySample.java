@@ -43,11 +43,6 @@ final class QuerySample {
     entries.add(entry);
   }
 
-  /** Whether it holds at least half of what it may. */
-  synchronized boolean isAmple() {
-    return entries.size() >= MOST_QUERIES / 2 || bytes >= MOST_BYTES / 2;
-  }
-
   /** Drops the old queries, and those that could read other stores. Says whether there were any. */
   synchronized boolean keepOnly(long allowedStores, Instant now) {
     long oldest = now.minus(KEPT).getEpochSecond();

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
@@ -33,7 +34,7 @@ public final class QuerySampler {
   private static final Logger LOG = LoggerFactory.getLogger(QuerySampler.class);
   private static final SealedFile KIND = new SealedFile("hindsight-queries", 1);
 
-  /** Between two samples, once there are enough. All are then replaced within minutes. */
+  /** Between two samples, after a process's first few thousand. All are replaced in minutes. */
   private static final long SAMPLING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private static final long SAVING_NANOS = TimeUnit.MINUTES.toNanos(1);
@@ -45,6 +46,7 @@ public final class QuerySampler {
   private final ToLongFunction<Catalog> uncopiedStores;
   private final QuerySample sample = new QuerySample();
   private final LongAdder answered = new LongAdder();
+  private final AtomicLong offered = new AtomicLong();
   private volatile long nextSampleNanos = Time.nanos();
   private boolean opened;
   private long savedAnswered;
@@ -65,7 +67,7 @@ public final class QuerySampler {
   }
 
   private void sample(Call call, QueryText text, Served by) {
-    if (sample.isAmple()) {
+    if (offered.incrementAndGet() > QuerySample.MOST_QUERIES) {
       nextSampleNanos = Time.nanos() + SAMPLING_NANOS;
     }
     // A forwarded query has no snapshot here, and its replay would be put to the stores.

@@ -3,6 +3,8 @@ package dev.hindsight.gateway.warmup;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.results.Answer;
+import dev.hindsight.query.Served;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Loops;
 import io.netty.bootstrap.Bootstrap;
@@ -21,6 +23,7 @@ import io.netty.handler.ssl.SslContext;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -43,6 +46,14 @@ final class ReplayClients implements AutoCloseable {
 
   private static final int TIMEOUT_SECONDS = 1;
   private static final long REFUSED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /**
+   * The stores serve other gateways' clients meanwhile, so they get at most 500 replays a second.
+   */
+  private static final long NANOS_PER_STORE_QUERY = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private static final Set<String> FROM_STORES =
+      Set.of(Served.STORES.label(), Served.MIXED.label());
   private static final int OK = 200;
   private static final int REFUSED = 429;
   private static final int BROKEN = 0;
@@ -53,6 +64,7 @@ final class ReplayClients implements AutoCloseable {
   private final EventLoopGroup loop = Loops.create("replay", 1);
   private final ReplayTarget target;
   private final AtomicLong answered;
+  private final long storePauseNanos;
   private final CompletableFuture<?> ended;
 
   // The loop's own.
@@ -65,6 +77,7 @@ final class ReplayClients implements AutoCloseable {
   ReplayClients(ReplayTarget target, List<SampledQuery> queries, int clients, AtomicLong answered) {
     this.answered = answered;
     this.target = target;
+    storePauseNanos = clients * NANOS_PER_STORE_QUERY;
     queries.forEach(query -> lines.add(new Line(query, request(query, ""), false)));
     ended =
         CompletableFuture.allOf(
@@ -122,6 +135,9 @@ final class ReplayClients implements AutoCloseable {
       case OK -> {
         answered.incrementAndGet();
         lines.add(line);
+        if (connection.askedStores) {
+          Fiber.sleepNanos(storePauseNanos);
+        }
       }
       case REFUSED -> {
         lines.add(line);
@@ -146,6 +162,7 @@ final class ReplayClients implements AutoCloseable {
   private final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     private @Nullable CompletableFuture<Integer> response;
     private int status;
+    private boolean askedStores;
 
     Channel open() {
       CompletableFuture<Channel> connected = new CompletableFuture<>();
@@ -179,6 +196,7 @@ final class ReplayClients implements AutoCloseable {
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
       if (part instanceof HttpResponse head) {
         status = head.status().code();
+        askedStores = FROM_STORES.contains(head.headers().get(Answer.SERVED, ""));
       }
       if (part instanceof LastHttpContent) {
         end(status);

@@ -18,6 +18,9 @@ final class WarmupSchedule {
   /** In one tick. Fewer are a person or a monitor, for whom a cold gateway is not yet needed. */
   private static final long TRAFFIC_REQUESTS = 10;
 
+  /** A shorter burst may be a balancer's, before it has been turned away. */
+  private static final int TRAFFIC_TICKS = 4;
+
   private static final long READY_WITHIN_NANOS = Duration.ofSeconds(19).toNanos();
 
   /** A gateway that has waited so long for the ledger starts with its cluster, and gets longer. */
@@ -70,6 +73,8 @@ final class WarmupSchedule {
   private long replayedNanos;
   private Observation last;
   private Step step = Step.WAIT;
+  private int trafficTicks;
+  private boolean begun;
   private boolean holding;
 
   /**
@@ -102,20 +107,22 @@ final class WarmupSchedule {
     boolean warm =
         now.requests + now.replayed >= WARM_QUERIES || replayedNanos >= MOST_REPLAY_NANOS;
     boolean enough = warm || now.replayed >= heldForQueries;
-    holding &= arrived < TRAFFIC_REQUESTS && (!enough || now.fillsViews);
+    trafficTicks = arrived < TRAFFIC_REQUESTS ? 0 : trafficTicks + 1;
+    holding &= trafficTicks < TRAFFIC_TICKS && (!enough || now.fillsViews);
     step = holding ? whileHeld(now) : warm ? Step.END : inALull(now);
     return step;
   }
 
   private Step whileHeld(Observation now) {
-    if (step != Step.REPLAY) {
+    if (!begun) {
       if (now.awaitsCopy && now.nanos - copyByNanos < 0) {
         return Step.AWAIT_COPY;
       }
       readyByNanos = now.nanos + Math.max(readyByNanos - now.nanos, LEAST_REPLAY_NANOS);
+      begun = true;
     }
     holding = now.nanos - readyByNanos < 0;
-    return holding ? Step.REPLAY : inALull(now);
+    return !holding ? inALull(now) : trafficTicks > 0 ? Step.WAIT : Step.REPLAY;
   }
 
   private Step inALull(Observation now) {

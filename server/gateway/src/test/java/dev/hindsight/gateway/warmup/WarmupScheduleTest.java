@@ -72,13 +72,19 @@ class WarmupScheduleTest {
   }
 
   @Test
-  void trafficEndsTheHoldAndTheReplay() {
+  void aBurstPausesTheReplayAndTrafficEndsTheHold() {
     schedule = new WarmupSchedule(0, 2 * SECOND, now(), Long.MAX_VALUE);
     requests += 3;
     assertEquals(Step.REPLAY, tick());
     assertTrue(schedule.holdsBack());
     requests += 50;
     assertEquals(Step.WAIT, tick());
+    assertEquals(Step.REPLAY, tick());
+    for (int i = 0; i < 4; i++) {
+      assertTrue(schedule.holdsBack());
+      requests += 50;
+      assertEquals(Step.WAIT, tick());
+    }
     assertFalse(schedule.holdsBack());
     requests += WarmupSchedule.WARM_QUERIES;
     assertEquals(Step.END, tick());
