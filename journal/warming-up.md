@@ -34,6 +34,10 @@ With no history, queries are made up from 256 triples of each large predicate, b
 
 So a gateway that starts with its cluster now replays until 28 s.
 
+**A first start misses its target.** 35 s after the load, 3,700 to 6,300 of 49,000 were refused, all in the first four seconds. Made-up queries leave 500 real shapes to be parsed and planned, and the path of a write cold, and the driver was as cold on the same cores. Lower thresholds for the optimising compiler did not help.
+
+On a host so busy that everything took 2.5 times as long, the three cases refused 6,200, 10,600 and 13,800.
+
 ## Text indexes
 
 An index has ids, which mean something only in one dictionary, and the copy is saved at other times than an index changes. Saving both in step would have tied the two together. Each saved segment has a fingerprint of its ids with their terms instead, and is checked against the dictionary that was opened. Whatever is then missing is indexed, so a lost, old or damaged file takes the same path as a new write.
