@@ -25,8 +25,6 @@ An earlier profile had put 58% in the dictionary, but that was of cold code. Onc
 
 **That is 1.6 times, where 3 was the aim.** The profile is now flat: nothing has over 10%, and the most is a cache miss for each new id. Forcing the JIT to inline reads of memory gained nothing, and hashing the symbols' trie so that its reads overlap gained too little to measure.
 
-FIGURES
-
 ## Sharing
 
 | Option | Why not, or why |

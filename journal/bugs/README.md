@@ -164,6 +164,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [An overloaded store gave timeouts, not refusals](overloaded-store-gives-timeouts.md)
 - [A large `BIND` on a scan filled a replica](replica-keeps-computed-terms.md)
 - [A text filter dropped rows of another pattern](text-filter-narrows-another-scan.md)
+- [A load that never committed kept a worn copy in service](a-refused-load-hides-wear.md)
 
 ### `engine/query`
 

@@ -32,8 +32,13 @@ final class StagedLoads {
   /** A change of scope waits this long for a load's commit. */
   private static final long PRECEDENCE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+  /** It has the copy's wear before the load was staged, and after. */
   private record Staged(
-      long wornBefore, CopyScope scope, CompletableFuture<Load> load, long startNanos) {}
+      long wornBefore,
+      CompletableFuture<Long> wornAfter,
+      CopyScope scope,
+      CompletableFuture<Load> load,
+      long startNanos) {}
 
   private final Copy copy;
 
@@ -65,9 +70,12 @@ final class StagedLoads {
       List<ShardBatch> batches, CopyScope scope, Supplier<CompletableFuture<Load>> staging) {
     return staged.computeIfAbsent(
             keyOf(batches),
-            _ ->
-                new Staged(
-                    requireNonNull(copy.tables()).wornBytes(), scope, staging.get(), Time.nanos()))
+            _ -> {
+              long before = wornBytes();
+              CompletableFuture<Load> load = staging.get();
+              return new Staged(
+                  before, load.handle((_, _) -> wornBytes()), scope, load, Time.nanos());
+            })
         .load;
   }
 
@@ -94,10 +102,24 @@ final class StagedLoads {
     return take(batches, scope);
   }
 
-  /** The copy's wear, but for that of these loads: a successor would have to take them in too. */
+  /**
+   * The copy's wear, but for that of these loads: a successor would have to take them in too. What
+   * has come since one was staged counts, because it may never commit.
+   */
   long curableWear() {
-    long worn = requireNonNull(copy.tables()).wornBytes();
-    return staged.values().stream().mapToLong(Staged::wornBefore).reduce(worn, Math::min);
+    long worn = wornBytes();
+    long curable = worn;
+    long beforeAll = worn;
+    for (Staged each : staged.values()) {
+      curable -= Math.max(0, each.wornAfter.getNow(worn) - each.wornBefore);
+      beforeAll = Math.min(beforeAll, each.wornBefore);
+    }
+    // Loads that were staged side by side have each been charged with the others' wear.
+    return Math.max(curable, beforeAll);
+  }
+
+  private long wornBytes() {
+    return requireNonNull(copy.tables()).wornBytes();
   }
 
   boolean isEmpty() {

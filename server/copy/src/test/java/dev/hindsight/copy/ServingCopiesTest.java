@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
+import java.time.Duration;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
@@ -372,6 +374,37 @@ class ServingCopiesTest {
     first.awaitCovered(P, A | B);
     write(first, List.of(), List.of(), wearingTexts());
     assertReplacedOnce(first);
+  }
+
+  @Test
+  void aLoadThatNeverCommitsDoesNotHideTheWearOfLaterOnes() {
+    CopyCluster.Holder holder = cluster.holder("first", CopyCluster.SETTINGS);
+    write(holder, List.of(), List.of(), draw(200));
+    holder.awaitCovered(P, A | B);
+    stageALoadThatNeverCommits(holder);
+    write(holder, List.of(), List.of(), wearingTexts());
+
+    assertTimeoutPreemptively(Duration.ofSeconds(45), () -> assertReplacedOnce(holder));
+  }
+
+  /** It repeats the notice of one that has committed. */
+  private void stageALoadThatNeverCommits(CopyCluster.Holder holder) {
+    List<ShardBatch> loaded = new CopyOnWriteArrayList<>();
+    holder.ledger.listen(
+        new CommitListener() {
+          @Override
+          public void changed(Change change, Catalog after) {
+            if (change instanceof CommitRecord record && loaded.isEmpty()) {
+              loaded.addAll(ShardBatch.decode(record.carried()));
+            }
+          }
+
+          @Override
+          public void jumped(Catalog to) {}
+        });
+    write(holder, List.of(), List.of(), unique(P));
+    holder.awaitCovered(P, A | B);
+    holder.copies.holders().expect(loaded, Long.MAX_VALUE).join();
   }
 
   @Test
@@ -814,23 +847,8 @@ class ServingCopiesTest {
             });
     write(holder, List.of(), List.of(), draw(50));
     holder.awaitCovered(P, A | B);
-    List<ShardBatch> loaded = new CopyOnWriteArrayList<>();
-    holder.ledger.listen(
-        new CommitListener() {
-          @Override
-          public void changed(Change change, Catalog after) {
-            if (change instanceof CommitRecord record && loaded.isEmpty()) {
-              loaded.addAll(ShardBatch.decode(record.carried()));
-            }
-          }
-
-          @Override
-          public void jumped(Catalog to) {}
-        });
-    write(holder, List.of(), List.of(), unique(P));
-    holder.awaitCovered(P, A | B);
     // One that is ready, in a store that then lags, and one that fails.
-    holder.copies.holders().expect(loaded, Long.MAX_VALUE).join();
+    stageALoadThatNeverCommits(holder);
     cluster.refuseSegments("a");
     holder.missing(
         () -> {
