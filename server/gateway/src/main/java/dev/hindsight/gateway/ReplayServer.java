@@ -1,5 +1,7 @@
 package dev.hindsight.gateway;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.TimeUnit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.copy.CopySettings;
@@ -43,7 +45,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A passing second set of the parts of a gateway that count, keep or learn anything. */
 final class ReplayServer implements ReplayTarget {
+  private static final int CLOSING_PAUSES = 100;
+  private static final long CLOSING_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final String secret = GatewaySettings.newToken();
+  private final RunningCalls running = new RunningCalls();
   private final LedgerClient ledger;
   private final Learner learner;
   private final QueryRunner runner;
@@ -83,7 +89,7 @@ final class ReplayServer implements ReplayTarget {
             real.writer(),
             new Callers(ledger, null, policies, unwritten),
             admission,
-            new RunningCalls(),
+            running,
             real.fetcher(),
             real.workers(),
             real.parsers(),
@@ -160,6 +166,10 @@ final class ReplayServer implements ReplayTarget {
   @Override
   public void close() {
     server.close();
+    // A replay that is still being parsed would find the learner closed, and log an error.
+    for (int pauses = 0; pauses < CLOSING_PAUSES && running.size() > 0; pauses++) {
+      LockSupport.parkNanos(CLOSING_PAUSE_NANOS);
+    }
     ledger.stopListening(feed);
     learner.close();
   }
