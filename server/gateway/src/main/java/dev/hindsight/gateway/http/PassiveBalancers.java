@@ -61,7 +61,7 @@ public final class PassiveBalancers {
   }
 
   private void drainAll() {
-    for (ClientConnection connection : connections) {
+    for (ClientConnection connection : List.copyOf(connections)) {
       connections.remove(connection);
       connection.channel.eventLoop().execute(connection::drain);
     }
