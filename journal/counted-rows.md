@@ -73,6 +73,6 @@ With the other changes of this release, twelve such counts ran 1.9 times as fast
 ## Not done
 
 - A plain `SELECT`, also under `ORDER BY` with `LIMIT`, still lists every row.
-- A side join does not merge its own rows.
+- A side join merges its own rows only [if nothing reads them, or repeats do not matter](sides.md).
 - A group with over 64 variables merges only within each run of 32 patterns. A distinct count over a chain of 60 steps took seconds, and over one of 300 it did not end.
 - A filter such as `?a != ?c` keeps both variables alive, where a count of all pairs less the equal ones would not.

@@ -71,4 +71,4 @@ The slow queries are slow because they have more work. If chains and paths cost 
 | On a copy | 2.6 | 212 | 15.4 | 6 | A probe takes 16 ns, but rows still pass through batches and hash tables between probes. Paths take 94 ns an entry, and other kinds were measured at 65 to 177. |
 | From the stores | 2.6, and the packets | 1,053 | 149 | 57 | Text travels once for each subject that is only counted, and edges that are split by triple all reach the gateway. Cycles are not intersected there. |
 
-The slowest answers take 2.5 to 5 s, and six clients keep only three of their eight cores busy. Neither was traced. Long fibers rest while a machine has no idle core, and clients share loops, so waiting is the first thing to measure.
+The slowest answers then took 2.5 to 5 s, and six clients kept only three of their eight cores busy. Both were [mostly waiting](heavy-queries-wait.md), and the rest was [two path shapes](sides.md). With those fixed, the slowest take 0.3 to 0.4 s. The mean is still five times the limit, and the profile is flat: reading the index has a third of it, look-aheads a tenth, and hashing for merges, sides and groups a fifth.

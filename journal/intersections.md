@@ -78,6 +78,10 @@ DuckDB 1.5.6 had a table of two integer columns for each predicate, in memory an
 
 **The geometric mean is 3.1,** 2.3 without the last chain, and 2.2 over the first nine. An earlier run gave 3.1 and 2.1 for the first and last of those. 0.5.0 had 0.86 on all twelve, against DuckDB's times from another hour. Much of the gain is from counted rows. The queries under 2 are bound by probes, of which each makes 0.2 to 1.2 million, and no single function has a tenth of their time.
 
+## The short cycles, later
+
+Three heavy shapes whose lists have two or three entries were at first 10 to 30% slower than in 0.5.0. After [cheaper look-aheads and sides](sides.md), both releases ran side by side on two cores, with four queries of each of the 14 cycle shapes. Eleven took from a twentieth to four fifths of 0.5.0's time. The other three are even: 36 against 37 ms, 9.7 against 11.0 and 7.2 against 7.7 in one run, and up to 12% slower in another. An intersection gains nothing on such short lists.
+
 ## What is left
 
 - Replicas that must announce long lists to a gateway, patterns under `GRAPH`, and variable predicates still extend and then check.

@@ -31,7 +31,7 @@ All times are in ms, from three nodes on two cores of a machine with a load of 5
 | `DISTINCT ?x ?l { ?x :sub*/:sub* :c1 ; :label ?l }` | Mostly the estimate | 349 | 59 | 74 |
 | `NOT EXISTS` of a path to three nodes | None helps | 12 | 23 | 98 |
 
-The last is a loss, if it is not noise: its 24,000 pairs never repeat, and the first batch is hashed to find that out.
+The last is a loss, if it is not noise: its 24,000 pairs never repeat, and the first batch is hashed to find that out. It did not show again with [later changes](sides.md): six other wordings of `NOT EXISTS` and `MINUS` over a path took 4 to 163 ms, each at most four fifths of 0.5.0's time beside it. That very query was not run again.
 
 Mean times of the heavy workload's shapes on a copy, at 5 million edges. The last column includes merged rows.
 

@@ -124,7 +124,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ### `base/wire`
 
-- [A query that had moved to another loop seemed never to wait](moved-query-loses-its-waits.md)
 - [A query that was let in starved once it had computed for half a second](admitted-query-starves-past-half-a-second.md)
 - [A burst of heavy queries gets light ones refused](heavy-burst-refuses-light-queries.md)
 - [A run that moved to another loop forgot its wait](moved-run-forgets-its-wait.md)
