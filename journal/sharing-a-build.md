@@ -25,6 +25,8 @@ An earlier profile had put 58% in the dictionary, but that was of cold code. Onc
 
 **That is 1.6 times, where 3 was the aim.** The profile is now flat: nothing has over 10%, and the most is a cache miss for each new id. Forcing the JIT to inline reads of memory gained nothing, and hashing the symbols' trie so that its reads overlap gained too little to measure.
 
+A real gateway gains less. With `measure-build` at 40 million edges, on four cores that it shared with its replicas, 0.5.0 took 16.9 s and this 13.4 s, in one run each. The gap from the harness was not traced. 300 million edges were not timed, and nor was a shared build.
+
 ## Sharing
 
 | Option | Why not, or why |
