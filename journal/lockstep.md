@@ -81,6 +81,11 @@ It took a gateway 32 µs on four slow cores. Finding terms was 40%, the tables 1
 
 **It is not halved.** The stand-in's new entities sort next to old ones, all over the build, so two searches a write remain. A Bloom filter of the build would spare those, for a 40th more memory. It was not built, since applying is about 1% of a gateway's CPU time.
 
+## Under faults
+
+The first 2,500 new storms from seed 66100000 passed, before the last changes to the bunches' gap. A later one found [an older bug](bugs/reused-store-id-fences-a-new-store.md).
+`hindsight faults` kept every promise through an upgrade from 0.5.0 (seed 6602). With all features (seed 6601), on four cores that other tests filled too, it kept all but one: 22 of 24,155 refusals [came late](bugs/starved-cluster-refuses-late.md). That run was not repeated.
+
 ## Wrong guesses
 
 - That a linear gap between bunches could simply be made five times narrower. All 16 that may be open then left at once, and a write behind a slow commit took 99 for 80. The gap now grows with the cube of those open.
