@@ -391,6 +391,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`add-gateway` from an older folder chose a port that was in use](add-gateway-from-older-folder-takes-a-used-port.md)
 - [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
 - [Revoking by secret wrote the live secret to the audit log](audit-log-holds-a-live-secret.md)
+- [A warm-up filled the audit log with refusals](replays-are-audited-as-refusals.md)
 - [A crash lost the audit lines of acknowledged writes](audit-lost-in-a-crash.md)
 - [An audit line named ten graphs, with no sign of more](audit-names-only-ten-graphs.md)
 - [The audit line of a large write named the wrong graph](audit-names-wrong-graph.md)

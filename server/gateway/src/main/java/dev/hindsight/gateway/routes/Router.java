@@ -33,7 +33,10 @@ public final class Router implements Consumer<Exchange> {
   private final Metrics metrics;
   private final Readiness readiness;
   private final Probes probes;
-  private final RequestEvents audit;
+
+  /** Null for replays, which no client has sent. */
+  private final @Nullable RequestEvents audit;
+
   private final StrayGraphs strays;
   private final CopyRoutes copies;
   private final RunningRoutes running;
@@ -92,7 +95,7 @@ public final class Router implements Consumer<Exchange> {
     policies = real.policies;
     readiness = real.readiness;
     probes = real.probes;
-    audit = real.audit;
+    audit = null;
     strays = real.strays;
     copies = real.copies;
     running = real.running;
@@ -105,8 +108,8 @@ public final class Router implements Consumer<Exchange> {
   }
 
   /**
-   * A router that runs queries with other parts, and counts them apart. Send it nothing else, and
-   * no query with a name or a condition.
+   * A router that runs queries with other parts, counts them apart and audits none. Send it nothing
+   * else, and no query with a name or a condition.
    */
   public Router forQueriesAlone(
       Backend other, Learner learner, Forwarder forwarder, QuerySampler sampler) {
@@ -143,7 +146,9 @@ public final class Router implements Consumer<Exchange> {
       exchange.fail(failure);
     }
     metrics.record(route, exchange);
-    audit.ended(changeBy(route, exchange), exchange);
+    if (audit != null) {
+      audit.ended(changeBy(route, exchange), exchange);
+    }
   }
 
   private void dispatch(Route route, Exchange exchange) {
@@ -239,7 +244,7 @@ public final class Router implements Consumer<Exchange> {
 
   private void auditSuccess(Route route, Exchange exchange) {
     String event = changeBy(route, exchange);
-    if (event != null) {
+    if (audit != null && event != null) {
       audit.succeeded(event, exchange);
     }
   }

@@ -104,7 +104,11 @@ class WarmupTest {
         "/",
         exchange -> {
           calls.incrementAndGet();
-          exchange.sendResponseHeaders(500, -1);
+          exchange.getResponseHeaders().add("Content-Type", "application/sparql-results+json");
+          exchange.sendResponseHeaders(200, 0);
+          exchange
+              .getResponseBody()
+              .write("{\"head\":{\"vars\":[]},\"results\":{\"bindings\":[]}}".getBytes(ISO_8859_1));
           exchange.close();
         });
     endpoint.start();
@@ -113,9 +117,11 @@ class WarmupTest {
       Client first = cluster.gatewayCalling("g", address);
       fill(first);
       first.rows("SELECT * { SERVICE SILENT <" + address + "/> { ?s ?p ?o } }");
+      first.rows("SELECT * { SERVICE <" + address + "/> { ?s ?p ?o } }");
       makeHistory(first);
       cluster.stopGateways();
-      assertEquals(1, calls.get());
+      int realCalls = calls.get();
+      assertTrue(realCalls >= 2);
       assertTrue(hasSecret("g"));
 
       Client second = cluster.gatewayCalling("g", address);
@@ -126,7 +132,7 @@ class WarmupTest {
         assertEquals("503 NOT_READY", second.get("/ready").problem());
         await(() -> warmup.replayed() > HISTORY + 100 && second.get("/ready").status() == 200);
       }
-      assertEquals(1, calls.get());
+      assertEquals(realCalls, calls.get());
       assertEquals(before, counters(second));
       assertEquals(audit, cluster.auditText());
       assertEquals(version, cluster.ledger().snapshot().join().version());
