@@ -56,25 +56,21 @@ public final class QuadDifference implements AutoCloseable {
   private final Path scratch;
   private final boolean labelsAreNew;
   private final List<QuadPartitions> wanted;
-  private final long tableBytes;
+  private final long mostTableBytes;
   private final List<QuadPartitions> stored = new ArrayList<>();
 
   /**
-   * @param threads so many may give the wanted quads, and take the difference
+   * @param threads so many may give the wanted quads
    * @param labelsAreNew whether no wanted blank node is a stored one. See {@link BlankMatching}
    */
   public QuadDifference(Path scratch, int threads, boolean labelsAreNew) {
-    this(
-        scratch,
-        threads,
-        labelsAreNew,
-        Math.clamp(share() / threads, LEAST_TABLE_BYTES, MOST_TABLE_BYTES));
+    this(scratch, threads, labelsAreNew, MOST_TABLE_BYTES);
   }
 
-  QuadDifference(Path scratch, int threads, boolean labelsAreNew, long tableBytes) {
+  QuadDifference(Path scratch, int threads, boolean labelsAreNew, long mostTableBytes) {
     this.scratch = scratch;
     this.labelsAreNew = labelsAreNew;
-    this.tableBytes = tableBytes;
+    this.mostTableBytes = mostTableBytes;
     wanted =
         Stream.generate(() -> new QuadPartitions(scratch))
             .limit(threads)
@@ -126,7 +122,7 @@ public final class QuadDifference implements AutoCloseable {
                         : differing)
                     [side]++;
     long sampled = 0;
-    try (Join join = new Join(new Sinks(counter.apply(0), counter.apply(1)))) {
+    try (Join join = new Join(new Sinks(counter.apply(0), counter.apply(1)), 1)) {
       for (int index = 0; index < QuadPartitions.COUNT && sampled < SAMPLE_QUADS; index++) {
         sampled += join.compare(index).wanted;
       }
@@ -169,7 +165,7 @@ public final class QuadDifference implements AutoCloseable {
     AtomicInteger next = new AtomicInteger();
     List<CompletableFuture<Counts>> parts =
         sinks.stream()
-            .map(own -> CompletableFuture.supplyAsync(() -> work(own, next, check), threads))
+            .map(own -> CompletableFuture.supplyAsync(() -> work(own, sinks.size(), next, check), threads))
             .toList();
     try {
       // It waits for all, also if one fails.
@@ -180,9 +176,9 @@ public final class QuadDifference implements AutoCloseable {
     return parts.stream().map(CompletableFuture::join).reduce(Counts.NONE, Counts::plus);
   }
 
-  private Counts work(Sinks sinks, AtomicInteger next, Runnable check) {
+  private Counts work(Sinks sinks, int threads, AtomicInteger next, Runnable check) {
     Counts counts = Counts.NONE;
-    try (Join join = new Join(sinks)) {
+    try (Join join = new Join(sinks, threads)) {
       for (int index; (index = next.getAndIncrement()) < QuadPartitions.COUNT; ) {
         check.run();
         counts = counts.plus(join.compare(index));
@@ -196,11 +192,13 @@ public final class QuadDifference implements AutoCloseable {
   /** Compares partitions, on one thread. */
   private final class Join implements AutoCloseable {
     private final Sinks sinks;
+    private final long tableBytes;
     private final QuadRows rows = new QuadRows();
     private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
 
-    Join(Sinks sinks) {
+    Join(Sinks sinks, int threads) {
       this.sinks = sinks;
+      tableBytes = Math.min(mostTableBytes, Math.max(LEAST_TABLE_BYTES, share() / threads));
     }
 
     /** A partition that is too large for a table is read several times, for a part of it each. */

@@ -4,11 +4,15 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.compact.Part;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.QuadSource;
 import dev.hindsight.wire.Network;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -20,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreScan implements AutoCloseable {
   private static final int BATCH = 1024;
+  private static final int MOST_RUN_ROWS = 1 << 20;
+  private static final int MOST_RUN_BYTES = 4 << 20;
 
   /** Outside the heap, and taken only as it fills. */
   private static final long CACHE_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -32,9 +38,11 @@ public final class StoreScan implements AutoCloseable {
   /**
    * One predicate of one segment.
    *
+   * @param graphs the ordinals of the segment's graphs
    * @param graph the number there of the one that is read, or -1 for all
    */
-  private record Piece(QuadSource source, int predicate, int graph) {}
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
+  private record Piece(QuadSource source, int predicate, int[] graphs, int graph) {}
 
   private final BorrowedSegments borrowed;
   private final Runnable check;
@@ -57,9 +65,10 @@ public final class StoreScan implements AutoCloseable {
         sources.add(source);
         int number = graph == null ? -1 : numberOf(graph, source);
         if (graph == null || number >= 0) {
+          int[] graphs = source.graphs();
           long rows = 0;
           for (int predicate : source.predicates()) {
-            pieces.add(new Piece(source, predicate, number));
+            pieces.add(new Piece(source, predicate, graphs, number));
             rows += source.quadsOf(predicate);
           }
           rowsToRead += rows;
@@ -100,35 +109,82 @@ public final class StoreScan implements AutoCloseable {
 
   /** Gives quads until none is left. Several threads may share them out. A quad may come twice. */
   public void read(Quads quads) {
-    for (Piece piece; (piece = pieces.poll()) != null; ) {
-      read(piece, quads);
+    try (MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
+      int rows = Math.clamp(mostQuads, 1, MOST_RUN_ROWS);
+      memory.resizePatiently((long) Long.BYTES * rows + Math.min(2 * MOST_RUN_BYTES, 64L * rows));
+      Run run = new Run(rows, quads);
+      for (Piece piece; (piece = pieces.poll()) != null; ) {
+        run.read(piece);
+      }
     }
   }
 
   /**
-   * It goes by object, since objects have most of a dictionary's bytes, and are then read in turn.
+   * Rows that were read by object, and are given by subject. So the dictionary is always read from
+   * front to back, and the next pages are on their way before they are needed.
    */
-  private void read(Piece piece, Quads quads) {
-    QuadSource source = piece.source;
-    Column subject = new Column(source.terms());
-    Column object = new Column(source.terms());
-    Column graph = new Column(source.terms());
-    Slice predicate = new Column(source.terms()).at(piece.predicate);
-    int[] graphs = source.graphs();
-    int[] objects = new int[BATCH];
-    int[] subjects = new int[BATCH];
-    int[] numbers = new int[BATCH];
-    QuadSource.RowReader rows = source.rows(piece.predicate, true, 1, source.termCount() + 1);
-    for (int count; (count = rows.next(objects, subjects, numbers)) > 0; check.run()) {
-      for (int row = 0; row < count; row++) {
-        if (piece.graph < 0 || numbers[row] == piece.graph) {
-          quads.accept(
-              subject.at(subjects[row]),
-              predicate,
-              object.at(objects[row]),
-              graph.at(graphs[numbers[row]]));
+  private final class Run {
+    private final Quads quads;
+
+    /** The graph's number and the object's text, once for all the rows that share them. */
+    private final Encoder tails = new Encoder();
+
+    /** A subject's ordinal, and then the place of the row's tail. */
+    private final long[] rows;
+
+    private final int[] objects = new int[BATCH];
+    private final int[] subjects = new int[BATCH];
+    private final int[] numbers = new int[BATCH];
+    private int size;
+
+    Run(int mostRows, Quads quads) {
+      this.quads = quads;
+      rows = new long[mostRows];
+    }
+
+    void read(Piece piece) {
+      QuadSource source = piece.source;
+      Column object = new Column(source.terms());
+      QuadSource.RowReader reader = source.rows(piece.predicate, true, 1, source.termCount() + 1);
+      int tail = 0;
+      int number = 0;
+      for (int count; (count = reader.next(objects, subjects, numbers)) > 0; check.run()) {
+        for (int row = 0; row < count; row++) {
+          if (piece.graph >= 0 && numbers[row] != piece.graph) {
+            continue;
+          }
+          if (size == 0 || objects[row] != object.last || numbers[row] != number) {
+            number = numbers[row];
+            tail = tails.size();
+            tails.number(number).slice(object.at(objects[row]));
+          }
+          rows[size++] = (long) subjects[row] << Integer.SIZE | tail;
+          if (size == rows.length || tails.size() >= MOST_RUN_BYTES) {
+            give(piece);
+          }
         }
       }
+      give(piece);
+    }
+
+    private void give(Piece piece) {
+      Column subject = new Column(piece.source.terms());
+      Column graph = new Column(piece.source.terms());
+      Slice predicate = new Column(piece.source.terms()).at(piece.predicate);
+      Slice object = new Slice();
+      Arrays.sort(rows, 0, size);
+      for (int at = 0; at < size; at++) {
+        if (at % BATCH == BATCH - 1) {
+          check.run();
+        }
+        int place = (int) rows[at];
+        Decoder tail = new Decoder(tails.array(), place, tails.size() - place);
+        Slice name = graph.at(piece.graphs[tail.natural()]);
+        quads.accept(
+            subject.at((int) (rows[at] >>> Integer.SIZE)), predicate, tail.slice(object), name);
+      }
+      size = 0;
+      tails.clear();
     }
   }
 

@@ -59,6 +59,9 @@ public final class StoreDifference implements AutoCloseable {
   /** Passing over so many rows of a segment costs as much as a row of a query. */
   private static final int SKIPS_PER_QUERIED = 32;
 
+  /** As many as there were to parse the files and to read the store, which have then ended. */
+  private static final int COMPARING_THREADS = 2 * UploadedFiles.THREADS;
+
   private static final int BATCH_BYTES = 256 << 10;
   private static final int QUAD_BYTES = 128;
 
@@ -245,7 +248,7 @@ public final class StoreDifference implements AutoCloseable {
   /** Puts the difference into a load, and marks that as a replacement. */
   public QuadDifference.Counts fill(BulkLoad load, Runnable check) {
     load.replaces(store.id(), requireNonNullElse(graph, ShardChange.EVERY_GRAPH));
-    return drain(load, check);
+    return drain(load, COMPARING_THREADS, check);
   }
 
   /**
@@ -256,11 +259,11 @@ public final class StoreDifference implements AutoCloseable {
     long cleared = compared == null ? 0 : storedQuads.sum();
     compared = null;
     quads.forgetStored();
-    long wanted = drain(load, check).wanted();
+    long wanted = drain(load, quads.wanted().size(), check).wanted();
     return new QuadDifference.Counts(wanted, cleared, wanted);
   }
 
-  private QuadDifference.Counts drain(BulkLoad load, Runnable check) {
+  private QuadDifference.Counts drain(BulkLoad load, int threads, Runnable check) {
     return onWorker(
         () -> {
           List<LoadInput> inputs = new ArrayList<>();
@@ -271,7 +274,7 @@ public final class StoreDifference implements AutoCloseable {
                     input.add(subject, predicate, object, requireNonNull(name));
               };
           List<QuadDifference.Sinks> sinks = new ArrayList<>();
-          while (sinks.size() < quads.wanted().size()) {
+          while (sinks.size() < threads) {
             sinks.add(
                 new QuadDifference.Sinks(
                     opened.apply(load.deleter()), opened.apply(load.inserter())));
