@@ -2,6 +2,7 @@ package dev.hindsight.learning;
 
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.query.Query;
+import dev.hindsight.query.plan.Family;
 import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.ShapeClass;
 import java.util.Map;
@@ -54,12 +55,22 @@ final class KnownShape {
   private final @Nullable KnownClass[] latest = new KnownClass[1 << LATEST_BITS];
 
   private volatile int weighedClasses;
+  private volatile @Nullable Family family;
 
   KnownShape(Shape shape, Arrival arrival) {
     this.arrival = arrival;
     id = shape.id();
     outline = QueryBlocks.of(shape);
     isReplayable = !outline.callsService();
+  }
+
+  Family family() {
+    Family known = family;
+    if (known == null) {
+      known = new Family(outline);
+      family = known;
+    }
+    return known;
   }
 
   boolean isPassing() {

@@ -48,6 +48,7 @@ final class Selector {
   private final Supplier<Colocation> colocation;
   private final Executor offLoop;
   private final Executor forWideShapes;
+  private final Relatives relatives = new Relatives();
 
   Selector(Decisions decisions, Supplier<SharedFanOuts> shared, Executor offLoop) {
     this(decisions, shared, () -> Colocation.NONE, offLoop, offLoop);
@@ -168,6 +169,9 @@ final class Selector {
         result = selection.toBaseline("the stored plan does not fit this version");
       }
     }
+    if (!pinned && result.isLearned()) {
+      relatives.learned(knownClass);
+    }
     return pinned ? result.pin() : result;
   }
 
@@ -215,6 +219,10 @@ final class Selector {
     if (selection.pinned() || decisions.current(knownClass.shape.id, knownClass.key) != null) {
       return selection;
     }
+    Selection related = fromRelative(knownClass, selection);
+    if (related != null) {
+      return related;
+    }
     Selection inherited = inherited(knownClass, selection);
     if (inherited != null) {
       return inherited;
@@ -223,6 +231,42 @@ final class Selector {
     return shared.get().isEmpty() || knownClass.shape.arrival != KnownShape.Arrival.NEW
         ? selection
         : predicted(knownClass, selection, "the history of other shapes predicts");
+  }
+
+  /**
+   * The plan that has won with another LIMIT, OFFSET or length of list, unless the model says that
+   * this shape's numbers take its gain away. The guard tries it at once.
+   */
+  private @Nullable Selection fromRelative(KnownClass knownClass, Selection selection) {
+    KnownClass relative = relatives.of(knownClass);
+    Selection won = relative == null ? null : relative.selection.get();
+    if (relative == null
+        || won == null
+        || !won.isLearned()
+        || won.pinned()
+        || decisions.current(relative.shape.id, relative.key) == null) {
+      return null;
+    }
+    Catalog catalog = selection.catalog();
+    Choices theirs = won.plan().choices();
+    Choices here;
+    try {
+      Choices translated = knownClass.shape.family().translate(theirs, relative.shape.family());
+      here = knownClass.cost(catalog, Estimates.CATALOG, translated);
+    } catch (IllegalArgumentException unfit) {
+      return null;
+    }
+    // The catalog misjudges both alike, so its ratios can be compared.
+    double there = relative.cost(catalog, Estimates.CATALOG, theirs).costMicros();
+    double share = here.costMicros() / selection.baseline().choices().costMicros();
+    double shareThere = there / won.baseline().choices().costMicros();
+    return here.id() == selection.baseline().choices().id()
+            || share > Math.max(1, MOVED_FACTOR * shareThere)
+        ? null
+        : selection.running(
+            prepare(knownClass, here),
+            Forecast.guess(won.forecast().mean() * here.costMicros() / Math.max(1, there)),
+            "it won its trials with another LIMIT, OFFSET or length of list");
   }
 
   /**

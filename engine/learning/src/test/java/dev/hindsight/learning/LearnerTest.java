@@ -49,6 +49,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -132,6 +133,26 @@ class LearnerTest {
 
     assertTrue(work(text(misjudged, 1), false) < baseline / 2);
     assertEquals(PlanSource.BASELINE, run(learner, text(misjudged, 1), true).source());
+  }
+
+  @Test
+  void anotherLimitAndALongerListStartOnThePlanThatWasLearned() {
+    Function<String, String> listing =
+        more ->
+            text(misjudged, 0)
+                .replace(":" + misjudged + "0 ", "VALUES ?i { :k0 :k1 %s } :%s0 ".formatted(more, misjudged));
+    String first = listing.apply("") + " ORDER BY ?x ?y LIMIT 500";
+    until(() -> run(learner, first, false).source() == PlanSource.LEARNED);
+
+    for (String other :
+        List.of(
+            listing.apply("") + " ORDER BY ?x ?y LIMIT 7 OFFSET 3",
+            listing.apply(":k2 :k3 :k4") + " ORDER BY ?x ?y LIMIT 500")) {
+      Answer answer = run(learner, other, false);
+
+      assertEquals(PlanSource.LEARNED, answer.source(), other);
+      assertEquals(run(learner, other, true).rows(), answer.rows());
+    }
   }
 
   @Test

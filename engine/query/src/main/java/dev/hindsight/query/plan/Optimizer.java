@@ -159,7 +159,7 @@ public final class Optimizer {
         .best(outline);
   }
 
-  private static void requireFit(boolean fits) {
+  static void requireFit(boolean fits) {
     if (!fits) {
       throw new IllegalArgumentException("the plan is not one of this shape");
     }
