@@ -16,7 +16,7 @@ Taking a snapshot to find the definition would double the ledger's work for a fo
 
 Writing escaped values into the text would have been simplest. It makes safety depend on two escapers agreeing, and SPARQL reads `\u0022` before it reads strings. Instead, the text gets a placeholder IRI for each member of a list, and the parser swaps in the bound term. The text then depends only on the lists' lengths, so the cache of bound templates serves it, and the shape is that of the query written out.
 
-`LIMIT` and `OFFSET` are part of a shape, so pages still learn apart. Rounding them up and cutting in the gateway would share more, but would make a call dearer than its text. Making them parameters of a shape is the right fix, and is not done.
+`LIMIT` and `OFFSET` are part of a shape. Rounding them up and cutting in the gateway would make a call dearer than its text, and making them parameters would give `LIMIT 1` the plan of `LIMIT 1000000`. So a new shape [starts on the plan of its family](bugs/each-limit-learns-apart.md).
 
 ## Tags
 

@@ -148,6 +148,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ### `engine/learning`
 
 - [An analysis showed no rows for steps that matched thousands](analyze-counts-no-rows.md)
+- [Each LIMIT and length of list learned its plan apart](each-limit-learns-apart.md)
 - [A slow plan stayed for queries with long constants](guard-ignores-long-constants.md)
 - [A burst of heavy queries beside light ones was let in, and timed out](heavy-burst-times-out.md)
 - [A rare class kept a slow plan for minutes](rare-class-keeps-a-slow-plan.md)

@@ -159,6 +159,18 @@ class ReplacementTest extends OnSmallCluster {
         rowsOf(client, replace(client, "store=a", triples(2501, 5000))));
   }
 
+  /** They are read in several runs, and each object is in two graphs. */
+  @Test
+  void longLiteralsAreAllCompared() {
+    String file = triples(0, 2500).replace("\" .", "x".repeat(2000) + "\" .");
+    String both = file + file.replace(" .", " <urn:g> .");
+    replace(client, "store=a", both + "<urn:x> <urn:p> <urn:y> .\n");
+
+    assertEquals(
+        List.of("D <urn:x> <urn:p> <urn:y> <urn:store:a> ."),
+        rowsOf(client, replace(client, "store=a", both)));
+  }
+
   @Test
   void cachedAnswersOfOtherPredicatesStay() {
     String kept = "<urn:k> <urn:kept> \"1\" .\n";
