@@ -3,6 +3,7 @@ package dev.hindsight.rdf;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,10 +14,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what turns the stored quads into the wanted ones, in bounded memory. It is a partitioned
@@ -189,6 +190,45 @@ public final class QuadDifference implements AutoCloseable {
     }
   }
 
+  /** Puts the rows of one pass into a table, in batches whose cache misses overlap. */
+  private static final class Interning implements QuadPartitions.Rows {
+    private final TermTable table;
+    private final int pass;
+    private final int passes;
+    private final @Nullable BitSet found;
+    private final long[] hashes = new long[QuadPartitions.BATCH_ROWS];
+    private final int[] taken = new int[QuadPartitions.BATCH_ROWS];
+    private final int[] ids = new int[QuadPartitions.BATCH_ROWS];
+
+    /**
+     * @param found if it is not null, it is given the rows' ids
+     */
+    Interning(TermTable table, int pass, int passes, @Nullable BitSet found) {
+      this.table = table;
+      this.pass = pass;
+      this.passes = passes;
+      this.found = found;
+    }
+
+    @Override
+    public void accept(byte[] bytes, int[] bounds, int count) {
+      int size = 0;
+      for (int row = 0; row < count; row++) {
+        hashes[size] = Term.hash(bytes, bounds[row], bounds[row + 1] - bounds[row]);
+        taken[size] = row;
+        size += (((hashes[size] >>> Integer.SIZE) * passes) >>> Integer.SIZE) == pass ? 1 : 0;
+      }
+      table.warm(hashes, size, ids);
+      for (int at = 0; at < size; at++) {
+        int start = bounds[taken[at]];
+        int id = table.intern(hashes[at], bytes, start, bounds[taken[at] + 1] - start);
+        if (found != null) {
+          found.set(id);
+        }
+      }
+    }
+  }
+
   /** Compares partitions, on one thread. */
   private final class Join implements AutoCloseable {
     private final Sinks sinks;
@@ -223,28 +263,11 @@ public final class QuadDifference implements AutoCloseable {
     }
 
     private Counts compare(int index, int pass, int passes, TermTable table) {
-      Predicate<Slice> inPass = row -> passes == 1 || (row.hash() >>> 33) % passes == pass;
-      for (QuadPartitions each : wanted) {
-        each.read(
-            index,
-            row -> {
-              if (inPass.test(row)) {
-                table.intern(row.array(), row.offset(), row.length());
-              }
-            });
-      }
+      wanted.forEach(each -> each.read(index, new Interning(table, pass, passes, null)));
       int wantedRows = table.size();
       // Quads that are only stored join the table, so that each is deleted once.
       BitSet found = new BitSet(wantedRows + 1);
-      for (QuadPartitions each : stored) {
-        each.read(
-            index,
-            row -> {
-              if (inPass.test(row)) {
-                found.set(table.intern(row.array(), row.offset(), row.length()));
-              }
-            });
-      }
+      stored.forEach(each -> each.read(index, new Interning(table, pass, passes, found)));
       memory.insist(table.bytesHeld());
       Slice row = new Slice();
       for (int id = 1; id <= table.size(); id++) {

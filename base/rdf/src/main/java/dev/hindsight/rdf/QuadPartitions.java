@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Consumer;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class QuadPartitions implements QuadSink, AutoCloseable {
   private static final int PARTITION_BITS = 8;
   static final int COUNT = 1 << PARTITION_BITS;
+
+  /** The most rows that a reader is given at once. */
+  static final int BATCH_ROWS = 64;
 
   private static final int TERMS = 4;
   private static final int BLOCK_BYTES = 16 << 10;
@@ -63,8 +65,11 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
               term.offset() + kept);
       int shared = mismatch < 0 ? kept : mismatch;
       int rest = term.length() - shared;
-      held.number(shared).number(rest).raw(term.array(), term.offset() + shared, rest);
-      System.arraycopy(term.array(), term.offset() + shared, above, start + shared, kept - shared);
+      held.number(shared).number(rest);
+      if (rest > 0) {
+        held.raw(term.array(), term.offset() + shared, rest);
+        System.arraycopy(term.array(), term.offset() + shared, above, start + shared, kept - shared);
+      }
       aboveLengths[column] = kept;
       termBytes += term.length();
     }
@@ -154,8 +159,14 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
     return BlankMatching.bytesFor(blankQuads, blankBytes);
   }
 
-  /** Gives a partition's quads as {@link QuadRows} has them. Each is valid during its call only. */
-  void read(int index, Consumer<Slice> rows) {
+  /** Takes quads as {@link QuadRows} has them. They are valid during the call only. */
+  interface Rows {
+    /** Row {@code i} lies between {@code bounds[i]} and {@code bounds[i + 1]}. */
+    void accept(byte[] bytes, int[] bounds, int count);
+  }
+
+  /** Gives a partition's quads. */
+  void read(int index, Rows rows) {
     Partition partition = partitions[index];
     if (partition == null) {
       return;
@@ -178,32 +189,44 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
   }
 
   private static final class RowDecoder {
-    private final Consumer<Slice> rows;
+    private final Rows rows;
     private final Slice rest = new Slice();
-    private final Slice whole = new Slice();
-    private final int[] starts = new int[TERMS];
-    private Encoder row = new Encoder(512);
-    private Encoder above = new Encoder(512);
+    private final int[] bounds = new int[BATCH_ROWS + 1];
 
-    RowDecoder(Consumer<Slice> rows) {
+    /** Where the terms of the last row begin. */
+    private final int[] starts = new int[TERMS];
+
+    private Encoder batch = new Encoder(512);
+    private Encoder lastBatch = new Encoder(512);
+
+    RowDecoder(Rows rows) {
       this.rows = rows;
     }
 
     void decode(Decoder block) {
       while (block.hasMore()) {
-        Encoder next = above;
-        above = row;
-        row = next;
+        Encoder next = lastBatch;
+        lastBatch = batch;
+        batch = next;
         next.clear();
-        for (int column = 0; column < TERMS; column++) {
-          int shared = block.natural();
-          block.slice(rest);
-          int start = next.number(shared + rest.length()).size();
-          next.raw(above.array(), starts[column], shared)
-              .raw(rest.array(), rest.offset(), rest.length());
-          starts[column] = start;
+        int count = 0;
+        for (; count < BATCH_ROWS && block.hasMore(); bounds[++count] = next.size()) {
+          decodeRow(block, count == 0 ? lastBatch : next);
         }
-        rows.accept(whole.set(next.array(), 0, next.size()));
+        rows.accept(next.array(), bounds, count);
+      }
+    }
+
+    private void decodeRow(Decoder block, Encoder above) {
+      for (int column = 0; column < TERMS; column++) {
+        int shared = block.natural();
+        block.slice(rest);
+        int start = batch.number(shared + rest.length()).size();
+        batch.raw(above.array(), starts[column], shared);
+        if (rest.length() > 0) {
+          batch.raw(rest.array(), rest.offset(), rest.length());
+        }
+        starts[column] = start;
       }
     }
   }
