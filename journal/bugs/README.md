@@ -389,6 +389,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 ### `server/gateway`
 
 - [Requests whose clients had gone counted as work to come](hung-up-crowd-counts-as-work.md)
+- [A replacing load joined a file's blank node to another graph](replace-keeps-a-shared-blank-node.md)
 - [`add-gateway` from an older folder chose a port that was in use](add-gateway-from-older-folder-takes-a-used-port.md)
 - [Plans and their work showed the hubs of hidden stores](analyze-reveals-hidden-hubs.md)
 - [Revoking by secret wrote the live secret to the audit log](audit-log-holds-a-live-secret.md)

@@ -55,22 +55,22 @@ public final class QuadDifference implements AutoCloseable {
   }
 
   private final Path scratch;
-  private final boolean labelsAreNew;
+  private final boolean matchesBlanks;
   private final List<QuadPartitions> wanted;
   private final long mostTableBytes;
   private final List<QuadPartitions> stored = new ArrayList<>();
 
   /**
    * @param threads so many may give the wanted quads
-   * @param labelsAreNew whether no wanted blank node is a stored one. See {@link BlankMatching}
+   * @param matchesBlanks whether to use {@link BlankMatching}. No wanted blank node may then be a stored one
    */
-  public QuadDifference(Path scratch, int threads, boolean labelsAreNew) {
-    this(scratch, threads, labelsAreNew, MOST_TABLE_BYTES);
+  public QuadDifference(Path scratch, int threads, boolean matchesBlanks) {
+    this(scratch, threads, matchesBlanks, MOST_TABLE_BYTES);
   }
 
-  QuadDifference(Path scratch, int threads, boolean labelsAreNew, long mostTableBytes) {
+  QuadDifference(Path scratch, int threads, boolean matchesBlanks, long mostTableBytes) {
     this.scratch = scratch;
-    this.labelsAreNew = labelsAreNew;
+    this.matchesBlanks = matchesBlanks;
     this.mostTableBytes = mostTableBytes;
     wanted =
         Stream.generate(() -> new QuadPartitions(scratch))
@@ -111,14 +111,14 @@ public final class QuadDifference implements AutoCloseable {
 
   /** About what share of the larger side is in both, judging by some of the subjects. */
   public double overlap() {
-    boolean matchesBlanks = bytesToMatchBlanks() > 0;
+    boolean mayMatch = bytesToMatchBlanks() > 0;
     // By side, the quads that differ, and those that may yet turn out not to.
     long[] differing = new long[2];
     long[] undecided = new long[2];
     IntFunction<QuadSink> counter =
         side ->
             (subject, _, object, graph) ->
-                (matchesBlanks && BlankMatching.concerns(subject, object, graph)
+                (mayMatch && BlankMatching.concerns(subject, object, graph)
                         ? undecided
                         : differing)
                     [side]++;
@@ -137,7 +137,7 @@ public final class QuadDifference implements AutoCloseable {
   private long bytesToMatchBlanks() {
     long ofWanted = wanted.stream().mapToLong(QuadPartitions::bytesToMatchBlanks).sum();
     long ofStored = stored.stream().mapToLong(QuadPartitions::bytesToMatchBlanks).sum();
-    return labelsAreNew && ofWanted > 0 && ofStored > 0 && ofWanted + ofStored <= share()
+    return matchesBlanks && ofWanted > 0 && ofStored > 0 && ofWanted + ofStored <= share()
         ? ofWanted + ofStored
         : 0;
   }

@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class QuadPartitions implements QuadSink, AutoCloseable {
-  private static final int PARTITION_BITS = 8;
+  private static final int PARTITION_BITS = 10;
   static final int COUNT = 1 << PARTITION_BITS;
 
   /** The most rows that a reader is given at once. */
   static final int BATCH_ROWS = 64;
 
   private static final int TERMS = 4;
-  private static final int BLOCK_BYTES = 16 << 10;
+  private static final int BLOCK_BYTES = 8 << 10;
   private static final int MOST_SHARED_BYTES = 127;
 
   /** What a partition holds beside its block, and what the note of a written block takes. */

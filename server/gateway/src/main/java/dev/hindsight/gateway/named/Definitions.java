@@ -154,7 +154,7 @@ public final class Definitions {
       if (catalog.level() < Release.THIRD_LEVEL) {
         throw new HindsightException(
             ErrorCode.UNSUPPORTED,
-            "named queries need level 3; finish the upgrade with 'hindsight cluster upgrade'");
+            "named queries need level 3; finish the upgrade with 'hindsight cluster upgrade --finish'");
       }
       String before = valueIn(catalog, name);
       call.rights()

@@ -68,7 +68,8 @@ final class Replacement implements AutoCloseable {
             catalog.layout().store(home),
             whole ? null : graph,
             threads,
-            !UploadedFiles.keepsLabels(call)));
+            // A file's blank nodes are new, and another graph or store may name a stored one.
+            /* matchesBlanks= */ false));
   }
 
   StoreDifference difference() {

@@ -82,14 +82,16 @@ public final class StoreDifference implements AutoCloseable {
 
   /**
    * @param graph the one that is replaced, or null for the whole store
+   * @param matchesBlanks whether blank nodes that only got new labels stay. All wanted labels must
+   *     then be new
    */
   public StoreDifference(
-      Backend backend, Store store, @Nullable Term graph, int threads, boolean labelsAreNew) {
+      Backend backend, Store store, @Nullable Term graph, int threads, boolean matchesBlanks) {
     this.backend = backend;
     workers = backend.workers();
     this.store = store;
     this.graph = graph;
-    quads = new QuadDifference(backend.scratch(), threads, labelsAreNew);
+    quads = new QuadDifference(backend.scratch(), threads, matchesBlanks);
   }
 
   /** Whether a store has ever held anything, and all that it holds can be read. */

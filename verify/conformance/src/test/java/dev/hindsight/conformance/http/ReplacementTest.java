@@ -79,16 +79,17 @@ class ReplacementTest extends OnSmallCluster {
         rowsOf(client, replace(client, "graph=urn:g", triples(0, 8))));
   }
 
-  @Test
-  void blankNodesThatOnlyGotNewLabelsStay() {
-    String file =
-        "<urn:a> <urn:p> _:x .\n_:x <urn:q> \"1\" .\n<urn:b> <urn:p> _:y .\n_:y <urn:q> \"%d\" .\n";
-    replace(client, "store=a", file.formatted(2));
+  @ParameterizedTest
+  @CsvSource({"store=a, urn:store:b", "graph=urn:store:a, urn:g"})
+  void aFilesBlankNodeIsNeverOneThatAnotherGraphNames(String what, String other) {
+    String file = "<urn:a> <urn:p> _:x .\n_:x <urn:q> \"1\" .\n" + triples(0, 9);
+    client.send("POST", "/load?store=a", QUADS, file + "_:x <urn:r> \"2\" <%s> .\n".formatted(other)).ok();
 
-    assertEquals(List.of(), rowsOf(client, replace(client, "store=a", file.formatted(2))));
-    assertEquals(4, rowsOf(client, replace(client, "store=a", file.formatted(3))).size());
-    assertEquals(
-        List.of("urn:a,1", "urn:b,3"), client.rows("SELECT ?s ?n { ?s <urn:p> [ <urn:q> ?n ] }"));
+    long version = replace(client, what, file);
+
+    assertEquals(List.of(), client.rows("SELECT ?r { <urn:a> <urn:p>/<urn:r> ?r }"));
+    assertEquals(List.of("1"), client.rows("SELECT ?q { <urn:a> <urn:p>/<urn:q> ?q }"));
+    assertEquals(4, rowsOf(client, version).size());
   }
 
   /** A rival adds one quad and deletes one that the file has, just before some of the commits. */
