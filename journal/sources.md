@@ -31,3 +31,7 @@ Tried on Fuseki 6.2.0 and Virtuoso 7.2.5, with its cap at 10,000 rows.
 ## Credentials
 
 The first sketch let a store's administrator name any file. That would send another team's password to an address of the caller's choice, or copy that team's data. So naming a file takes `admin` on `*`. A test whose server quoted the request's header in a bad answer found the Base64 of the password in a parser's message; failures are now scrubbed.
+
+## Real timeouts
+
+A Fuseki with `--timeout` of 1.5 s answered the count with 503, and with 3 s it broke off in the middle of the rows. A Virtuoso with `MaxQueryExecutionTime=1` answered 500. Each refresh failed, and changed nothing. Virtuoso's partial answer after `timeout=` could not be provoked, and is tested only by a mock. An answer that breaks off is not asked for again in pages, so such a Fuseki must be followed by a dump.

@@ -62,7 +62,8 @@ public final class QuadDifference implements AutoCloseable {
 
   /**
    * @param threads so many may give the wanted quads
-   * @param matchesBlanks whether to use {@link BlankMatching}. No wanted blank node may then be a stored one
+   * @param matchesBlanks whether to use {@link BlankMatching}. No wanted blank node may then be a
+   *     stored one
    */
   public QuadDifference(Path scratch, int threads, boolean matchesBlanks) {
     this(scratch, threads, matchesBlanks, MOST_TABLE_BYTES);
@@ -118,9 +119,7 @@ public final class QuadDifference implements AutoCloseable {
     IntFunction<QuadSink> counter =
         side ->
             (subject, _, object, graph) ->
-                (mayMatch && BlankMatching.concerns(subject, object, graph)
-                        ? undecided
-                        : differing)
+                (mayMatch && BlankMatching.concerns(subject, object, graph) ? undecided : differing)
                     [side]++;
     long sampled = 0;
     try (Join join = new Join(new Sinks(counter.apply(0), counter.apply(1)), 1)) {
@@ -166,7 +165,10 @@ public final class QuadDifference implements AutoCloseable {
     AtomicInteger next = new AtomicInteger();
     List<CompletableFuture<Counts>> parts =
         sinks.stream()
-            .map(own -> CompletableFuture.supplyAsync(() -> work(own, sinks.size(), next, check), threads))
+            .map(
+                own ->
+                    CompletableFuture.supplyAsync(
+                        () -> work(own, sinks.size(), next, check), threads))
             .toList();
     try {
       // It waits for all, also if one fails.

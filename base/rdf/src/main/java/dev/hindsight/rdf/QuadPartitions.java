@@ -68,7 +68,8 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
       held.number(shared).number(rest);
       if (rest > 0) {
         held.raw(term.array(), term.offset() + shared, rest);
-        System.arraycopy(term.array(), term.offset() + shared, above, start + shared, kept - shared);
+        System.arraycopy(
+            term.array(), term.offset() + shared, above, start + shared, kept - shared);
       }
       aboveLengths[column] = kept;
       termBytes += term.length();

@@ -32,7 +32,8 @@ final class Relatives {
   /** No guard would check the plan of a passing shape. */
   private static boolean mayHaveAny(KnownClass knownClass) {
     return !knownClass.shape.isPassing()
- && knownClass.shape.outline.items() <= MOST_ITEMS && !knownClass.shape.outline.shape().isWide();
+        && knownClass.shape.outline.items() <= MOST_ITEMS
+        && !knownClass.shape.outline.shape().isWide();
   }
 
   private static long keyOf(KnownClass knownClass) {

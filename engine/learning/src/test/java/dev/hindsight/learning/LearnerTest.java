@@ -46,10 +46,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -140,7 +140,9 @@ class LearnerTest {
     Function<String, String> listing =
         more ->
             text(misjudged, 0)
-                .replace(":" + misjudged + "0 ", "VALUES ?i { :k0 :k1 %s } :%s0 ".formatted(more, misjudged));
+                .replace(
+                    ":" + misjudged + "0 ",
+                    "VALUES ?i { :k0 :k1 %s } :%s0 ".formatted(more, misjudged));
     String first = listing.apply("") + " ORDER BY ?x ?y LIMIT 500";
     until(() -> run(learner, first, false).source() == PlanSource.LEARNED);
 

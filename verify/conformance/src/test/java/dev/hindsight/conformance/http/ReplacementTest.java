@@ -80,10 +80,12 @@ class ReplacementTest extends OnSmallCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"store=a, urn:store:b", "graph=urn:store:a, urn:g"})
+  @CsvSource({"store=a, urn:store:b", "graph=urn:store:a, urn:notes"})
   void aFilesBlankNodeIsNeverOneThatAnotherGraphNames(String what, String other) {
     String file = "<urn:a> <urn:p> _:x .\n_:x <urn:q> \"1\" .\n" + triples(0, 9);
-    client.send("POST", "/load?store=a", QUADS, file + "_:x <urn:r> \"2\" <%s> .\n".formatted(other)).ok();
+    client
+        .send("POST", "/load?store=a", QUADS, file + "_:x <urn:r> \"2\" <%s> .\n".formatted(other))
+        .ok();
 
     long version = replace(client, what, file);
 
@@ -164,7 +166,7 @@ class ReplacementTest extends OnSmallCluster {
   @Test
   void longLiteralsAreAllCompared() {
     String file = triples(0, 2500).replace("\" .", "x".repeat(2000) + "\" .");
-    String both = file + file.replace(" .", " <urn:g> .");
+    String both = file + file.replace(" .", " <urn:twin> .");
     replace(client, "store=a", both + "<urn:x> <urn:p> <urn:y> .\n");
 
     assertEquals(
