@@ -50,7 +50,7 @@ The heavy workload at 5 million edges, with four shards for each store, sent abo
 | `staleness` | 5 of 6 | Some second's p99 passed 40 ms until 21 s after the load. From 5 s on, the p99 was 35. |
 | `thrash` | 13 of 14 | Some second's p99 passed 40 ms until 13 s after the last pause. An earlier run missed that too. |
 
-No pause, load or slowness changed a placement. The misses were not traced, and need a run on a quiet machine.
+No pause, load or slowness changed a placement. **With `--table-memory 0`, `thrash` met all 14,** some minutes later and perhaps on a quieter machine. Its p99 in the pauses was 26 ms against 101, and queries left the slow store after 3 s against 27. So tables probably delay the turn to a mirror. The likely cause is that a request tries three holders in turn, where a shard of that cluster has one replica before its mirror. That was not traced, nor was the miss of `staleness`.
 
 ## Options that lost
 
