@@ -58,4 +58,4 @@ The profile is flat. Reading shards is 19%, writing and reading columns 10%, the
 - A star's first pattern is read twice, once for the shared subjects.
 - `COUNT(DISTINCT ?report)` still sends each report, though stores that divide the reports could count them.
 
-**The stand-in gains nothing.** A query sends 7 requests with 94 keys, and gets 230 values back. With three processes on one machine, fragments took 21% of its CPU time and the gateway's side of them 14%, with nothing above about 1% in either. Writes took 30%, and HTTP and results 17%. So no change to this path alone can halve it.
+**The stand-in gains nothing.** Run at the same time as 0.5.0 on the same four busy cores, it took 14% and 12% more CPU time, and which change costs that was not traced. A query sends 7 requests with 94 keys, and gets 230 values back. With three processes on one machine, fragments took 21% of its CPU time and the gateway's side of them 14%, with nothing above about 1% in either. Writes took 30%, and HTTP and results 17%. So no change to this path alone can halve it.
