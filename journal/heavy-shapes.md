@@ -38,6 +38,10 @@ All figures are from one process on three cores of a machine whose load was 45 t
 
 A wrong guess: we expected merging to change many join orders. A chain that starts at a constant has few sensible orders, and merging changes mostly what each step costs.
 
+## How near the shapes come
+
+`bench converge` times each shape against the best plans that a search finds. At first 98 of 100 were within twice on a copy. The others took 2.4 and 2.9 times, and their classes had too few queries to learn from. Both were cured in the engine, by [keeping to sampled sides and fetching sort keys early](sides.md), and on another seed the worst was then 1.73. By counted work, at least four shapes were still over twice and one at seven times, since work says only roughly how long a step takes on a copy. Learning's gain there is now 1.00: the 1.3 measured before came mostly from one path shape, whose baseline has been mended.
+
 ## Left open
 
 - Turning a block's merges off is a choice that trials may make, but none was seen to win. It is made for a whole block, not for each step.
