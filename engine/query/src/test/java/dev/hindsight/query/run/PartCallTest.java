@@ -83,7 +83,7 @@ class PartCallTest {
 
   @ParameterizedTest
   @EnumSource(names = {"NOT_READY", "VERSION_GONE", "OVERLOADED", "MEMORY_LIMIT", "INTERNAL"})
-  void shardsAnswerWhatHoldersRefuse(ErrorCode refusal) {
+  void shardsAnswerWhatHoldersRefuse(ErrorCode refusal) throws InterruptedException {
     stores.refuseParts(_ -> refusal);
     for (String text :
         List.of(
@@ -93,6 +93,11 @@ class PartCallTest {
       assertEquals(counts(stores.select(text)), counts(stream(text)), text);
     }
     assertNotEquals(0L, engine.metrics().get("hindsight_table_fallbacks_total"));
+    // The loser of a hedge is closed only once it has answered.
+    for (int tries = 0; tries < 500 && stores.openCursors() > 0; tries++) {
+      Thread.sleep(10);
+    }
+    assertEquals(0, stores.openCursors());
   }
 
   @ParameterizedTest
