@@ -21,7 +21,7 @@ The first form asked a query for all quads. On 20 million triples, with one repl
 
 ## Making it no slower
 
-Each figure is one run on two cores of a busy host, with one replica, a gateway heap of 1 GB, and 0.1% changed. The difference began right after the first load, whose merges then took a fifth to a third of the cores.
+Each figure is one run on two cores of a busy host, with one replica, a gateway heap of 1 GB, and 0.1% changed. Except in the last row, the difference began right after the first load, whose merges then took a fifth to a third of the cores.
 
 | Change | Triples | Difference | First load |
 |---|---|---|---|
@@ -29,8 +29,9 @@ Each figure is one run on two cores of a busy host, with one replica, a gateway 
 | Rows are sorted by subject in runs, so the dictionary is read in order; the join has twice the threads | 20 million | 36.9 s | 34.0 s |
 | The join looks rows up in batches of 64, whose cache misses overlap. That nearly halved it. | 20 million | 29.8 s | 33.0 s |
 | The same, as a refresh | 100 million | 170 s | 130 s |
+| 1,024 partitions, and the first load's merges left to end | 100 million | 102 s | 147 s |
 
-At 100 million a partition no longer fitted its table, and was decoded once for each pass. So there are now 1,024 partitions in place of 256. Not tried: a number in place of each pair of predicate and graph, which are a third of a row.
+At 100 million a partition no longer fitted its table, and was decoded once for each pass. So there are now 1,024 partitions in place of 256. What that gains by itself was not measured. The first load stands in for a replacement of everything, which took as long or longer at 20 million. Not tried: a number in place of each pair of predicate and graph, which are a third of a row.
 
 Through a difference of 5 million triples, all 201 look-ups came from the serving copy, and all 201 aggregates over untouched predicates from their view. Neither was built again.
 
