@@ -1,5 +1,6 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
@@ -25,9 +26,26 @@ record ServiceRequest(ServiceKeys keys, List<int[]> rowsOfKeys) {
 
   private static final int TERM_BYTES = 48;
 
+  /** While keys are gathered, each also has an entry in a map, and a builder for its rows. */
+  private static final int GATHERED_KEY_BYTES = 384;
+
   /** One for the rows that bind the same variables. */
   static List<ServiceRequest> of(
       QueryRun run, Batch input, List<String> names, int[] slots, Set<String> computed) {
+    // Gathering gives way to other runs, so many may be in the middle of it at once.
+    try (MemoryAccount.Holding held = run.account().open()) {
+      return gather(run, input, names, slots, computed, held);
+    }
+  }
+
+  private static List<ServiceRequest> gather(
+      QueryRun run,
+      Batch input,
+      List<String> names,
+      int[] slots,
+      Set<String> computed,
+      MemoryAccount.Holding held) {
+    long bytes = 0;
     Map<List<String>, Map<List<Term>, IntStream.Builder>> rows = new LinkedHashMap<>();
     for (int row = 0; row < input.size(); row++) {
       List<String> variables = new ArrayList<>();
@@ -40,11 +58,14 @@ record ServiceRequest(ServiceKeys keys, List<int[]> rowsOfKeys) {
                 || canBeWritten(term, computed.contains(names.get(column))))) {
           variables.add(names.get(column));
           key.add(term.kind() == TermKind.BLANK ? ServiceKeys.STRANGER : term);
+          bytes += TERM_BYTES + term.bytes().length;
         }
       }
       rows.computeIfAbsent(variables, _ -> new LinkedHashMap<>())
           .computeIfAbsent(key, _ -> IntStream.builder())
           .add(row);
+      bytes += GATHERED_KEY_BYTES;
+      held.resize(bytes);
       run.checkpoint();
     }
     List<ServiceRequest> requests = new ArrayList<>();
