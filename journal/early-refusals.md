@@ -20,7 +20,7 @@ A profile had a refusal at 40 µs, of which the kernel had about 14. The rest wa
 | Allow seven held refusals for each answer, as before | Five times the peak needs more once under 62% is served, and the rest then waits in the client. |
 | **Allow refusals 60% of the loop** | Chosen. It follows what a refusal costs on that machine, with TLS or without. |
 | Refuse whatever `X-Request-Start` shows to be 50 ms old | A clock that is wrong, or one pause, would refuse everything. |
-| **Refuse once that wait has grown for 0.3 s** | Chosen. It is measured against the proxy's quickest request, so no clock need be right. |
+| **Refuse once that wait has grown for 0.3 s, and [the queue is long](bugs/few-clients-taken-for-a-proxys-queue.md)** | Chosen. It is measured against the proxy's quickest request, so no clock need be right. |
 
 ## Figures
 

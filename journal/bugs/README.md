@@ -388,6 +388,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ### `server/gateway`
 
+- [A few clients behind nginx were taken for a queue in it](few-clients-taken-for-a-proxys-queue.md)
 - [Requests whose clients had gone counted as work to come](hung-up-crowd-counts-as-work.md)
 - [A replacing load joined a file's blank node to another graph](replace-keeps-a-shared-blank-node.md)
 - [`add-gateway` from an older folder chose a port that was in use](add-gateway-from-older-folder-takes-a-used-port.md)

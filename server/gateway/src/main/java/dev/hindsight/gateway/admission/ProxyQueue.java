@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.MANY_REQUESTS;
 import static dev.hindsight.gateway.admission.Thresholds.PROXY_GROWING_WINDOWS;
 import static dev.hindsight.gateway.admission.Thresholds.PROXY_REBASE_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.PROXY_WAIT_NANOS;
@@ -24,7 +25,11 @@ final class ProxyQueue {
   private long windowNanos;
   private long leastNanos;
   private long earlierLeastNanos;
+  private int requests;
   private int growingWindows;
+
+  /** Whether the last window showed a queue that is long, and had kept growing. */
+  private boolean overloaded;
 
   /** When a request last came within the limit, and when one was last shed. */
   private long promptNanos;
@@ -49,11 +54,12 @@ final class ProxyQueue {
       waitNanos = 0;
     }
     leastNanos = Math.min(leastNanos, waitNanos);
+    requests++;
     if (waitNanos <= PROXY_WAIT_NANOS) {
       promptNanos = now;
       return false;
     }
-    boolean sheds = growingWindows >= PROXY_GROWING_WINDOWS || now - shedNanos < SHEDDING_NANOS;
+    boolean sheds = overloaded || now - shedNanos < SHEDDING_NANOS;
     shedNanos = sheds ? now : shedNanos;
     return sheds;
   }
@@ -62,6 +68,9 @@ final class ProxyQueue {
     boolean grew = (double) (leastNanos - earlierLeastNanos) > LEAST_GROWTH * PROXY_WINDOW_NANOS;
     boolean steady = now - windowNanos < 2 * PROXY_WINDOW_NANOS;
     growingWindows = grew && steady ? growingWindows + 1 : 0;
+    // By Little's law. A few clients that each await their answer are no overload, however slow.
+    double queued = (double) requests * (double) leastNanos / (double) (now - windowNanos);
+    overloaded = growingWindows >= PROXY_GROWING_WINDOWS && queued >= MANY_REQUESTS;
     earlierLeastNanos = leastNanos;
     // A wait that neither grows nor ends is the clock's.
     if (now - promptNanos > PROXY_REBASE_NANOS && !grew) {
@@ -71,5 +80,6 @@ final class ProxyQueue {
     }
     windowNanos = now;
     leastNanos = Long.MAX_VALUE;
+    requests = 0;
   }
 }

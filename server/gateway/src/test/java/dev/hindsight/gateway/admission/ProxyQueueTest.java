@@ -3,6 +3,8 @@ package dev.hindsight.gateway.admission;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.LongSummaryStatistics;
 import java.util.Random;
 import java.util.function.LongUnaryOperator;
@@ -83,6 +85,21 @@ class ProxyQueueTest {
     offer(2);
     assertTrue(answers.getCount() > 0.85 * (END - SETTLED) / COST, answers.toString());
     assertTrue(refusedOnceSettled > 0);
+  }
+
+  /** Their waits grow as the host slows, but no queue of theirs can. */
+  @Test
+  void aFewClientsThatEachAwaitTheirAnswerAreNotRefusedOnAnUnsteadyHost() {
+    Random random = new Random(1);
+    ProxyQueue queue = new ProxyQueue(0, 0);
+    ArrayDeque<Long> sent = new ArrayDeque<>(Collections.nCopies(16, 0L));
+    for (long now = 0; now < END; ) {
+      refused += queue.sheds(sent.remove(), now) ? 1 : 0;
+      now += (long) (random.nextExponential() * (double) (now % SECOND) / 100);
+      now += COST;
+      sent.add(now);
+    }
+    assertEquals(0, refused);
   }
 
   @Test
