@@ -38,6 +38,19 @@ One loop on one core, which also held replicas, at 3 million edges. A C client r
 
 The early path and the new cap were measured only together. A refusal now takes 18 µs, of which `send` has 9 and `recv` 2.
 
+### Beside 0.5.0, with writes
+
+`bench surge --edges 3M --seed 3307 --clients 96`, with three nodes and one gateway on six cores, and every answer checked. The releases alternated. The host took a tenth of the cores in 0.6.0's second run.
+
+| Offered | Release | Peak | Served, % of the peak | Refusals' p99, ms |
+|---|---|---|---|---|
+| Twice the peak | 0.6.0 | 18,600, 10,900, 15,000 | 97, 40, 113 | 9, 65, 12 |
+| | 0.5.0 | 18,600, 20,500, 19,200 | 89, 85, 78 | 14, 11, 20 |
+| Five times | 0.6.0 | 19,600, 10,000, 15,500 | 26, 29, 42 | 32, 116, 28 |
+| | 0.5.0 | 18,800, 19,900, 18,700 | 36, 34, 31 | 3,703, 4,555, 6,357 |
+
+**Refusals are now prompt, but no more is served,** and in the quietest pair a quarter less. So the half that one loop served above does not carry over, and the target of 60% is missed. Here writes are 5% of the whole surge and are not shed, which the runs above left out. That is a likely cause, and was not isolated.
+
 ## What is left
 
 - At five times the peak, refusals take 45% of the loop, and most of that is the kernel's.
