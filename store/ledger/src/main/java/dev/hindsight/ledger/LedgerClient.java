@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * asked for on an event loop completes on that loop.
  */
 public interface LedgerClient extends AutoCloseable {
+  /** How many rounds have brought a snapshot, by their route. */
+  record RoundCounts(long direct, long relayed) {}
+
   /**
    * A catalog that includes every write acknowledged, and every snapshot returned, before this
    * call. Fails as {@code LEDGER_UNREACHABLE} after a few seconds without a majority.
@@ -26,6 +29,10 @@ public interface LedgerClient extends AutoCloseable {
   /** Whether snapshots have been waiting for this node to get and apply the commits before them. */
   default boolean isBehind() {
     return false;
+  }
+
+  default RoundCounts rounds() {
+    return new RoundCounts(0, 0);
   }
 
   /** The newest catalog that this node has heard of, however old. Null until the first snapshot. */

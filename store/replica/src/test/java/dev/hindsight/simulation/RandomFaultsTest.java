@@ -116,6 +116,15 @@ class RandomFaultsTest {
     weather(Long.getLong("seed", 0), Integer.getInteger("seeds", USUAL_SEEDS) / 9, kind);
   }
 
+  @Test
+  void norDoesAnyWhileRoundsTakeBothRoutes() throws IOException {
+    int seeds = Integer.getInteger("seeds", USUAL_SEEDS) / 9;
+    Map<String, Integer> counts = weather(Long.getLong("seed", 0), seeds, Storm.Kind.RELAYED);
+    for (String route : List.of("direct round", "relayed round")) {
+      assertTrue(counts.getOrDefault(route, 0) > 20 * seeds, counts::toString);
+    }
+  }
+
   /** In this one, a lost ledger's keepers have all moved to nodes that its file lacks. */
   @Test
   void norDoesOneThatOnceDid() {

@@ -40,6 +40,8 @@ final class SimulatedCluster {
   /** It may copy no store, so it stages every write. */
   static final String STAGING_GATEWAY = "S";
 
+  private static final int MEMBER_CORES = 8;
+
   static final String OPERATOR = "O";
   static final List<String> GATEWAYS = List.of(GATEWAY, STAGING_GATEWAY, OPERATOR);
 
@@ -144,8 +146,12 @@ final class SimulatedCluster {
     } else {
       Simulator.Host host = simulator.boot(name);
       locateMembers(host);
-      LedgerClient ledger =
+      SimulatedClient ledger =
           new SimulatedClient(host, members, simulator.random).following(startWitness(host));
+      if (simulator.hasRelays) {
+        ledger.through(
+            GATEWAYS.stream().filter(other -> !other.equals(name)).toList(), chronicle::count);
+      }
       gateways.put(
           name,
           new Gateway(
@@ -219,7 +225,8 @@ final class SimulatedCluster {
             host::soon,
             () -> simulator.nowMillis() + clockError,
             simulator.random,
-            new Safeguards(gatewaysInFile, simulator.leaseMillis));
+            new Safeguards(gatewaysInFile, simulator.leaseMillis),
+ MEMBER_CORES);
     Member member = new Member(context, raft, plan.cramped() ? 600 : LogStateMachine.RECENT_BYTES);
     host.serve(Service.LEDGER, member);
     member.start();

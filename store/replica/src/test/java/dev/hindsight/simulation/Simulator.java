@@ -248,6 +248,9 @@ public final class Simulator {
   /** That of the members that start from now on. */
   long leaseMillis;
 
+  /** Whether each gateway that starts from now on is a relay for the others. */
+  boolean hasRelays;
+
   public Predicate<Message> lose = _ -> false;
   public ToLongFunction<Message> holdMillis = _ -> 0;
 

@@ -48,7 +48,9 @@ final class Storm {
     /** Writes come in bursts, so that the leader mostly takes itself to be loaded. */
     BUSY,
     /** As on one machine, where a second ledger cannot start beside the first. */
-    NO_LEASE
+    NO_LEASE,
+    /** Rounds go through relays, or to members that offer room. */
+    RELAYED
   }
 
   final SimulatedCluster cluster;
@@ -68,9 +70,10 @@ final class Storm {
     simulator = new Simulator(seed);
     random = simulator.random;
     simulator.leaseMillis = kind == Kind.NO_LEASE ? 0 : LEASE_MILLIS;
+    simulator.hasRelays = kind == Kind.RELAYED;
     String stores = simulator.pick(LAYOUTS);
     Plan plan =
-        new Plan(Plan.of(stores).layout(), oneIn(6) ? 5 : 3, random.nextBoolean(), oneIn(3));
+        new Plan(Plan.of(stores).layout(), oneIn(simulator.hasRelays ? 2 : 6) ? 5 : 3, random.nextBoolean(), oneIn(3));
     simulator.note(
         stores + (plan.cramped() ? ", cramped" : "") + (plan.sparesConfigured() ? "" : ", stale"));
     cluster = new SimulatedCluster(simulator, plan);

@@ -62,7 +62,7 @@ public final class FaultsCommand implements Callable<Integer> {
       EnumSet.range(Feature.STREAMS, Feature.UPGRADE);
 
   private static final Set<Feature> NOT_IN_ALL =
-      Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED, Feature.SOURCES, Feature.WARMUP);
+      Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED, Feature.SOURCES, Feature.WARMUP, Feature.ROUNDS);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
@@ -110,7 +110,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named, sources and warmup.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named, sources, warmup and rounds.")
   private @Nullable List<String> features;
 
   @Option(
@@ -216,6 +216,7 @@ public final class FaultsCommand implements Callable<Integer> {
     require(
         oldRelease == null || !features().contains(Feature.SOURCES),
         "an earlier release has no sources");
+    require(relays > 0 || !features().contains(Feature.ROUNDS), "rounds needs --relays");
     require(stores.size() > 1 || !features().contains(Feature.STREAMS), "streams needs two stores");
     require(
         urls != null || shards > 1 || !features().contains(Feature.TABLES),
@@ -301,16 +302,25 @@ public final class FaultsCommand implements Callable<Integer> {
     return kinds;
   }
 
-  /** Gateways warm up and share builds only in a large cluster, unless they are told otherwise. */
+  /** Some features appear only with much data or on large machines, unless nodes are told. */
   private List<String> javaOptions() {
     List<String> all = new ArrayList<>(javaOptions == null ? List.of() : javaOptions);
     if (features().contains(Feature.WARMUP)) {
-      String own =
-          all.stream().filter(it -> it.startsWith("gateway=")).findAny().orElse("gateway=");
-      all.remove(own);
-      all.add(own + " -Dhindsight.warmup.triples=0");
+      addOption(all, "gateway=", "-Dhindsight.warmup.triples=0");
+    }
+    if (features().contains(Feature.ROUNDS)) {
+      // A process takes the options of the first of its roles.
+      for (String role : List.of("gateway=", "replica=", "ledger=")) {
+        addOption(all, role, "-Dhindsight.ledger.cores=8");
+      }
     }
     return all;
+  }
+
+  private static void addOption(List<String> all, String role, String option) {
+    String own = all.stream().filter(it -> it.startsWith(role)).findAny().orElse(role);
+    all.remove(own);
+    all.add(own + " " + option);
   }
 
   private History runLocal(Cluster cluster, List<Fault> kinds)

@@ -29,7 +29,7 @@ final class InitCommand implements Callable<Integer> {
       required = true,
       paramLabel = "FILE",
       description =
-          "One node a line: HOST[:PORT] [ZONE]. A shard's replicas go to different zones.")
+          "One node a line: HOST[:PORT] [ZONE] [cores=N]. A shard's replicas go to different zones, and ledger members to the largest machines.")
   Path hosts = Path.of("");
 
   @Option(names = "--out", required = true, paramLabel = "D", description = "The folder to write.")

@@ -25,8 +25,16 @@ public final class RolePlacement {
     NodeConfig of(int index, String name, List<Role> roles);
   }
 
-  /** A node that can take roles. */
-  public record Site(String name, String zone) {}
+  /**
+   * A node that can take roles.
+   *
+   * @param cores 0 if unknown
+   */
+  public record Site(String name, String zone, int cores) {
+    public Site(String name, String zone) {
+      this(name, zone, 0);
+    }
+  }
 
   private static final class Slot {
     final Site site;
@@ -64,6 +72,9 @@ public final class RolePlacement {
 
   /** A node's shards come in at least this many runs, so that busy and idle stores mix. */
   private static final int LEAST_RUNS = 3;
+
+  /** A ledger member gains nothing by more. See journal/direct-rounds.md. */
+  private static final int MEMBER_CORES = 8;
 
   private static final int SET_APART = Integer.MAX_VALUE / 2;
 
@@ -105,9 +116,16 @@ public final class RolePlacement {
             topology.gateways(),
             !tls ? Math.min(2, room) : apart ? room - ledgers - storeMachines : room);
     int relays = or(topology.relays(), RelayTier.sizeFor(gateways));
-    placement.spread(Role.GATEWAY, apart ? gateways - relays : gateways);
-    placement.spread(Role.LEDGER, ledgers);
-    placement.spread(Role.RELAY, relays);
+    gateways -= apart ? relays : 0;
+    if (sites.stream().mapToInt(Site::cores).distinct().count() > 1) {
+      placement.spreadBySize(Role.LEDGER, ledgers, MEMBER_CORES);
+      placement.spreadBySize(Role.GATEWAY, gateways, Integer.MAX_VALUE);
+      placement.spreadBySize(Role.RELAY, relays, Integer.MAX_VALUE);
+    } else {
+      placement.spread(Role.GATEWAY, gateways);
+      placement.spread(Role.LEDGER, ledgers);
+      placement.spread(Role.RELAY, relays);
+    }
 
     long unused = placement.slots.stream().filter(slot -> slot.roles.isEmpty()).count();
     if (apart || (storeMachines > 0 && unused >= storeMachines)) {
@@ -240,6 +258,30 @@ public final class RolePlacement {
 
   private void spread(Role role, int count) {
     spread(role, count, List.of(), role.toString(), role + "-");
+  }
+
+  /**
+   * Takes free machines first: the smallest that have the cores, or else the largest. For members,
+   * which must outlast the loss of a zone, zones count before sizes.
+   */
+  private void spreadBySize(Role role, int count, int enoughCores) {
+    List<Slot> chosen = new ArrayList<>();
+    Comparator<Slot> bySize =
+        Comparator.<Slot>comparingInt(slot -> -Math.min(slot.site.cores(), enoughCores))
+            .thenComparingInt(slot -> slot.site.cores());
+    List<Slot> free = new ArrayList<>(slots.stream().filter(slot -> slot.roles.isEmpty()).toList());
+    // Of candidates that are otherwise equal, the first is taken.
+    free.sort(bySize);
+    while (chosen.size() < count && !free.isEmpty()) {
+      Slot largest = free.getFirst();
+      List<Slot> candidates =
+          role == Role.LEDGER
+              ? free
+              : free.stream().filter(slot -> bySize.compare(slot, largest) == 0).toList();
+      chosen.add(best(candidates, chosen, role.toString()));
+      free.remove(chosen.getLast());
+    }
+    spread(role, count, chosen, role.toString(), role + "-");
   }
 
   private List<Slot> spread(

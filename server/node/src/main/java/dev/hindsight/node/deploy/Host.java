@@ -7,11 +7,20 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One line of a hosts file, {@code HOST[:PORT] [ZONE]}. Each line becomes a node. */
-public record Host(String host, int port, String zone) {
+/**
+ * One line of a hosts file, {@code HOST[:PORT] [ZONE] [cores=N]}. Each line becomes a node.
+ *
+ * @param cores 0 if the line does not say
+ */
+public record Host(String host, int port, String zone, int cores) {
+  private static final String CORES = "cores=";
   private static final java.util.regex.Pattern ADDRESS =
       java.util.regex.Pattern.compile(
           "([A-Za-z0-9][A-Za-z0-9._-]*|\\[[0-9A-Fa-f:.]+\\])(?::([0-9]{1,5}))?");
+
+  public Host(String host, int port, String zone) {
+    this(host, port, zone, 0);
+  }
 
   /** A host with no zone is its own zone. One that is listed again with no port gets the next. */
   public static List<Host> parse(String text, int firstPort) {
@@ -24,10 +33,19 @@ public record Host(String host, int port, String zone) {
         continue;
       }
       String problem = "line " + number + " of the hosts file ";
+      String last = fields[fields.length - 1];
+      boolean sized = fields.length > 1 && last.startsWith(CORES);
+      int others = fields.length - (sized ? 1 : 0);
       Usage.require(
-          (fields.length == 1 || fields.length == 2) && ADDRESS.matcher(fields[0]).matches(),
-          problem + "is not HOST[:PORT] [ZONE]");
-      Host host = of(fields[0], fields.length == 2 ? fields[1] : null, firstPort, hosts);
+          (others == 1 || others == 2)
+              && ADDRESS.matcher(fields[0]).matches()
+              && (!sized || last.matches(CORES + "[1-9][0-9]{0,3}")),
+          problem + "is not HOST[:PORT] [ZONE] [cores=N]");
+      Host place = of(fields[0], others == 2 ? fields[1] : null, firstPort, hosts);
+      Host host =
+          sized
+              ? new Host(place.host, place.port, place.zone, Integer.parseInt(last.substring(CORES.length())))
+              : place;
       Usage.require(
           hosts.stream().noneMatch(other -> other.address().equals(host.address())),
           problem + "repeats " + host.address());

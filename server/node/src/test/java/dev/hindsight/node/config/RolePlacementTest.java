@@ -30,10 +30,14 @@ class RolePlacementTest {
         IntStream.range(0, nodes)
             .mapToObj(index -> new RolePlacement.Site("n" + index, "zone" + index * zones / nodes))
             .toList();
+    return place(topology, sites, zones > 1);
+  }
+
+  private static ClusterConfig place(Topology topology, List<RolePlacement.Site> sites, boolean tls) {
     return RolePlacement.place(
         topology,
         sites,
-        zones > 1,
+        tls,
         Settings.DEFAULT,
         (index, name, roles) ->
             new NodeConfig(
@@ -41,7 +45,7 @@ class RolePlacementTest {
                 roles,
                 "@" + name,
                 null,
-                nodes == 0 ? null : sites.get(index).zone(),
+                sites.isEmpty() ? null : sites.get(index).zone(),
                 Map.of()));
   }
 
@@ -53,6 +57,26 @@ class RolePlacementTest {
       assertEquals(1, node.roles().size());
       assertEquals(
           node.has(Role.REPLICA) ? 1 : 0, config.firstLayout().shardsOn(node.name()).size());
+    }
+  }
+
+  @Test
+  void membersGetMachinesOfEightCoresToThemselvesAndGatewaysTheLargerOnes() {
+    Map<Integer, Integer> cores = Map.of(4, 32, 7, 8, 20, 8, 21, 8, 40, 8, 47, 8);
+    List<RolePlacement.Site> sites =
+        IntStream.range(0, 48)
+            .mapToObj(
+                at -> new RolePlacement.Site("n" + at, "zone" + at / 16, cores.getOrDefault(at, 1)))
+            .toList();
+
+    ClusterConfig config =
+        place(new Topology(STORES, 1, Map.of(), 3, null, null, null, null, 0, List.of()), sites, true);
+
+    assertEquals(List.of("n7", "n20", "n21", "n40", "n47"), config.namesWith(Role.LEDGER));
+    assertEquals(37, config.namesWith(Role.GATEWAY).size());
+    assertEquals(Role.GATEWAY, config.nodes().get(4).roles().getFirst());
+    for (Role role : List.of(Role.LEDGER, Role.RELAY)) {
+      config.nodesWith(role).forEach(node -> assertEquals(List.of(role), node.roles()));
     }
   }
 

@@ -62,7 +62,13 @@ class DeploymentTest {
             new Host("[::1]", 9000, "west")),
         Host.parse("# machines\r\ndb1 east\r\n\r\ndb1\r\n[::1]:9000\twest # spare\r\n", 7170));
     assertEquals(
-        "line 2 of the hosts file is not HOST[:PORT] [ZONE]",
+        List.of(new Host("a", 1, "east", 8), new Host("b", 1, "b", 2)),
+        Host.parse("a east cores=8\nb cores=2\n", 1));
+    for (String line : List.of("a cores=0", "a cores=x", "a cores=8 east", "a b c cores=8")) {
+      assertThrows(HindsightException.class, () -> Host.parse(line, 1), line);
+    }
+    assertEquals(
+        "line 2 of the hosts file is not HOST[:PORT] [ZONE] [cores=N]",
         assertThrows(HindsightException.class, () -> Host.parse("a\nhttp://b\n", 1)).getMessage());
   }
 

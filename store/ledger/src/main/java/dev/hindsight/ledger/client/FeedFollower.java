@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.client;
 
+import dev.hindsight.ledger.protocol.RoundQuestion;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
@@ -55,7 +57,7 @@ final class FeedFollower {
    * @param era the one that the sender is in
    */
   record Answer(
-      long paceNanos, TimelineHeader sender, long known, long era, MemberIdentity identity) {}
+      RoundTerms terms, TimelineHeader sender, long known, long era, MemberIdentity identity) {}
 
   /** Hears on the follower's thread. */
   interface Observer {
@@ -144,22 +146,23 @@ final class FeedFollower {
   }
 
   /** A round's question. */
-  static byte[] question(Offset offset, boolean wantsTail, CommitBatch writeBack) {
-    return writeBack.encode(offset.encode(LedgerRequest.READ.begin()).bool(wantsTail)).toBytes();
+  RoundQuestion question(boolean wantsTail, CommitBatch writeBack) {
+    return new RoundQuestion(
+        offset(), wantsTail, writeBack, network.level() >= Release.THIRD_LEVEL);
   }
 
   /** Reads the answer to it, and applies its tail. */
-  Answer answer(Parent from, Offset asked, byte[] reply) {
+  Answer answer(Parent from, RoundQuestion asked, byte[] reply) {
     Decoder in = new Decoder(reply);
-    return take(from, asked, in.number(), in, true);
+    return take(from, asked.offset(), RoundTerms.decode(in, asked.wantsRoom()), in, true);
   }
 
   /** Applies the answer to a request for blocks. */
   Answer blocks(Parent from, Offset asked, byte[] reply) {
-    return take(from, asked, 0, new Decoder(reply), false);
+    return take(from, asked, RoundTerms.NO_ROOM, new Decoder(reply), false);
   }
 
-  private Answer take(Parent from, Offset asked, long paceNanos, Decoder in, boolean isRound) {
+  private Answer take(Parent from, Offset asked, RoundTerms terms, Decoder in, boolean isRound) {
     TimelineHeader sender = TimelineHeader.read(in);
     if (!followed.accepts(sender)) {
       throw new HindsightException(
@@ -181,7 +184,7 @@ final class FeedFollower {
     followed.follow(asked, batch);
     Timeline timeline = sender.timeline();
     return new Answer(
-        paceNanos,
+        terms,
         sender,
         batch.known(),
         timeline == null ? asked.era() : timeline.era(),

@@ -2,6 +2,7 @@ package dev.hindsight.ledger.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -10,7 +11,7 @@ import dev.hindsight.ledger.client.FeedFollower.Parent;
 import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
-import dev.hindsight.ledger.protocol.Offset;
+import dev.hindsight.ledger.protocol.RoundQuestion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,13 +33,14 @@ import org.jspecify.annotations.Nullable;
  *       round can return less.
  * </ol>
  *
- * <p>The other members are asked only when one of the first fails or is slow. A majority that knows
+ * <p>Where the members have room, one more is asked, so that a short stall of any delays nothing.
+ * The others are asked only when the first fail or are slow, and then take their places. A majority that knows
  * less than an earlier round returned has lost its data, and is neither believed nor told. Nor is a
  * member of another history, however far that has got. A majority must be of one era, and include
  * no process that another member knows to have been replaced.
  */
 final class ReadRound {
-  record Result(Catalog catalog, long paceNanos) {}
+  record Result(Catalog catalog, RoundTerms terms, boolean relayed) {}
 
   private static final long HEDGE_NANOS = 4_000_000;
   private static final long RETRY_MILLIS = 20;
@@ -78,7 +80,8 @@ final class ReadRound {
   private final List<Witness> witnesses = new ArrayList<>();
 
   private long target = Long.MAX_VALUE;
-  private long paceNanos;
+  private RoundTerms terms = RoundTerms.OPEN;
+  private boolean asksSpare;
   private long versionAtRetry;
   private @Nullable Catalog chosen;
   private @Nullable Future<?> timer;
@@ -99,12 +102,19 @@ final class ReadRound {
     members.preferred().forEach(name -> witnesses.add(new Witness(name)));
   }
 
-  /** A ledger that is known to be busy is given that much longer before more members are asked. */
-  CompletableFuture<Result> run(long slackNanos) {
+  /**
+   * @param slackNanos how much longer a ledger that is known to be busy is given, before more
+   *     members are asked
+   * @param roomy whether to ask one more than a majority, if that still leaves one out
+   */
+  CompletableFuture<Result> run(long slackNanos, boolean roomy) {
     timer = home.schedule(() -> retry(RETRIES), HEDGE_NANOS + slackNanos, TimeUnit.NANOSECONDS);
-    List<Witness> first = witnesses.subList(0, members.majority());
+    asksSpare = roomy && members.majority() + 1 < witnesses.size();
+    List<Witness> first = witnesses.subList(0, members.majority() + (asksSpare ? 1 : 0));
     Witness parent = parentAmong(first);
-    first.forEach(witness -> ask(witness, witness == parent));
+    // Any majority of them must include one that brings the tail.
+    Witness second = asksSpare ? first.get(first.getFirst() == parent ? 1 : 0) : parent;
+    first.forEach(witness -> ask(witness, witness == parent || witness == second));
     return result;
   }
 
@@ -183,15 +193,12 @@ final class ReadRound {
     }
     witness.awaited = true;
     witness.questions++;
-    Offset offset = follower.offset();
     CommitBatch writeBack =
         witness.known < 0 || chosen == null ? CommitBatch.NONE : followed.after(witness.known);
+    RoundQuestion question = follower.question(wantsTail, writeBack);
     members
-        .call(
-            witness.parent.node(),
-            FeedFollower.question(offset, wantsTail, writeBack),
-            CALL_TIMEOUT_MILLIS)
-        .thenApply(reply -> follower.answer(witness.parent, offset, reply))
+        .callInRound(witness.parent.node(), question.toBytes(), CALL_TIMEOUT_MILLIS)
+        .thenApply(reply -> follower.answer(witness.parent, question, reply))
         .whenComplete(
             (answer, failure) ->
                 LoopTimers.run(
@@ -219,7 +226,7 @@ final class ReadRound {
   }
 
   private void answered(Witness witness, Answer answer) {
-    paceNanos = Math.max(paceNanos, answer.paceNanos());
+    terms = terms.and(answer.terms());
     witness.last = answer;
     witness.known = answer.known();
     if (chosen == null) {
@@ -312,7 +319,9 @@ final class ReadRound {
       members.prefer(confirming.stream().map(witness -> witness.parent.node()).toList());
     }
     follower.confirm(catalog.version());
-    follower.adopt(parentAmong(confirming).parent);
-    result.complete(new Result(catalog, paceNanos));
+    // A parent that was merely the last of those asked stays the parent.
+    follower.adopt(
+        parentAmong(asksSpare && !askedAll ? witnesses.subList(0, members.majority() + 1) : confirming).parent);
+    result.complete(new Result(catalog, terms, false));
   }
 }

@@ -6,7 +6,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.client.FeedFollower.Answer;
 import dev.hindsight.ledger.client.FeedFollower.Parent;
 import dev.hindsight.ledger.protocol.CommitBatch;
-import dev.hindsight.ledger.protocol.Offset;
+import dev.hindsight.ledger.protocol.RoundQuestion;
 import dev.hindsight.ledger.protocol.Scheduler;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -91,12 +91,12 @@ final class RelayedRounds {
   }
 
   private CompletableFuture<Rest> ask(Parent relay, ScheduledExecutorService home) {
-    Offset offset = follower.offset();
+    RoundQuestion question = follower.question(true, CommitBatch.NONE);
     long confirmedBefore = follower.confirmed();
     return relays
         .call(
             relay.node(),
-            FeedFollower.question(offset, true, CommitBatch.NONE),
+            question.toBytes(),
             CALL_TIMEOUT_MILLIS)
         .whenComplete(
             (_, failure) -> {
@@ -107,7 +107,7 @@ final class RelayedRounds {
             })
         .thenApply(
             reply -> {
-              Answer answer = follower.answer(relay, offset, reply);
+              Answer answer = follower.answer(relay, question, reply);
               if (answer.known() < confirmedBefore || followed.version() > follower.confirmed()) {
                 // The ledger has lost commits, or a member told of a version that a later round
                 // might miss.
@@ -138,6 +138,6 @@ final class RelayedRounds {
       return Optional.empty();
     }
     follower.adopt(relay);
-    return Optional.of(new ReadRound.Result(catalog, answer.paceNanos()));
+    return Optional.of(new ReadRound.Result(catalog, answer.terms(), true));
   }
 }

@@ -99,6 +99,11 @@ public final class RemoteLedger implements LedgerClient {
   }
 
   @Override
+  public RoundCounts rounds() {
+    return snapshots.counts();
+  }
+
+  @Override
   public @Nullable Catalog latest() {
     return snapshots.returned() == null ? null : followed.catalog();
   }

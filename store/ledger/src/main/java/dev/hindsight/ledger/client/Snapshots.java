@@ -2,6 +2,8 @@ package dev.hindsight.ledger.client;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.ledger.protocol.RoundTerms;
+import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -60,7 +62,7 @@ public final class Snapshots {
 
   private final MemberCalls members;
   private final FeedFollower follower;
-  private final RelayedRounds rounds;
+  private final RoundRouter rounds;
   private final MovingMedian roundTime = new MovingMedian(0);
   private final Map<ScheduledExecutorService, Batch> newestBatches = new ConcurrentHashMap<>();
   private final LongAdder enlisted = new LongAdder();
@@ -79,7 +81,7 @@ public final class Snapshots {
   /** A caller that comes before this is served no sooner than one that comes then. */
   private volatile long gathersFromNanos = beganNanos;
 
-  private volatile long paceNanos;
+  private volatile RoundTerms terms = RoundTerms.NO_ROOM;
   private volatile boolean behind;
   private volatile @Nullable HindsightException cutOff;
   private long endedNanos;
@@ -88,10 +90,11 @@ public final class Snapshots {
 
   public Snapshots(MemberCalls members, FollowedCatalog followed, Relays relays, long readerId) {
     this.members = members;
+    Scheduler home = new Scheduler.Loop(requireNonNullElse(members.sideLoop(), LoopTimers.current()));
     follower =
         new FeedFollower(
             members.network(),
-            new Scheduler.Loop(requireNonNullElse(members.sideLoop(), LoopTimers.current())),
+            home,
             followed,
             readerId,
             new FeedFollower.Observer() {
@@ -110,7 +113,7 @@ public final class Snapshots {
                 take();
               }
             });
-    rounds = new RelayedRounds(relays, follower);
+    rounds = new RoundRouter(members, follower, relays, home, readerId);
   }
 
   /** The newest catalog that a round has returned, so that a majority knows its version. */
@@ -121,6 +124,15 @@ public final class Snapshots {
   /** The task runs whenever blocks have come apart from a round. */
   public void onFed(Runnable task) {
     onFed = task;
+  }
+
+  /** What the members last offered. */
+  public int roomPercent() {
+    return terms.roomPercent();
+  }
+
+  LedgerClient.RoundCounts counts() {
+    return rounds.counts();
   }
 
   boolean isBehind() {
@@ -223,7 +235,7 @@ public final class Snapshots {
   }
 
   private long pace() {
-    return Math.max(paceNanos, ownPace.nanos());
+    return Math.max(terms.paceNanos(), ownPace.nanos());
   }
 
   private void begin(ScheduledExecutorService home) {
@@ -261,13 +273,12 @@ public final class Snapshots {
     rounds
         .run(
             home,
-            slackNanos,
-            () -> new ReadRound(members, follower, returnedBefore, home).run(slackNanos))
+returnedBefore, slackNanos)
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {
                 roundTime.add(Time.nanos() - began);
-                paceNanos = result.paceNanos();
+                terms = result.terms();
                 succeed(home, own, result.catalog());
               } else {
                 finish(

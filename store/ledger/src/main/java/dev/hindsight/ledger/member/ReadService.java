@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.member;
 
+import dev.hindsight.ledger.protocol.RoundQuestion;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -64,10 +66,12 @@ final class ReadService {
   private final Feed feed;
   private final FeedService parent;
   private final Set<Watch> watches = ConcurrentHashMap.newKeySet();
-  private final Pacer directPacer = new Pacer();
+  private final Pacer directPacer;
 
   /** Counted apart, or gateways that had given up on relays would keep those slow. */
-  private final Pacer relayPacer = new Pacer();
+  private final Pacer relayPacer;
+
+  private final RoomForRounds room;
 
   private volatile Ahead ahead = new Ahead(0, CommitBatch.NONE, List.of());
   private volatile boolean closed;
@@ -75,6 +79,9 @@ final class ReadService {
   ReadService(MemberContext context, LogStateMachine machine) {
     this.context = context;
     this.machine = machine;
+    directPacer = new Pacer(context.home()::nanos, context.cores());
+    relayPacer = new Pacer(context.home()::nanos, context.cores());
+    room = new RoomForRounds(context.home(), context.cores());
     feed = machine.feed();
     parent =
         new FeedService(
@@ -103,21 +110,27 @@ final class ReadService {
   }
 
   CompletableFuture<byte[]> read(Decoder in) {
-    Offset offset = Offset.decode(in);
-    boolean wantsTail = in.bool();
+    RoundQuestion question = RoundQuestion.decode(in);
+    Offset offset = question.offset();
     if (offset.sharesEra(machine.catalog())) {
-      feed.learn(CommitBatch.decode(in));
+      feed.learn(question.writeBack());
     }
-    Pacer pacer = Pacer.isRelay(offset.reader()) ? relayPacer : directPacer;
-    Encoder reply = new Encoder().number(pacer.paceNanos(offset.reader()));
-    parent.version(offset, wantsTail, reply);
+    Encoder reply = termsFor(offset.reader()).encode(new Encoder(), question.wantsRoom());
+    parent.version(offset, question.wantsTail(), reply);
     if (context.network().level() >= Release.SECOND_LEVEL) {
       machine.guard().own().encode(reply);
     }
     return CompletableFuture.completedFuture(reply.toBytes());
   }
 
+  private RoundTerms termsFor(long reader) {
+    boolean isRelay = Pacer.isRelay(reader);
+    long paceNanos = (isRelay ? relayPacer : directPacer).paceNanos(reader);
+    return new RoundTerms(paceNanos, room.count(isRelay ? 0 : paceNanos));
+  }
+
   CompletableFuture<byte[]> blocks(Decoder in) {
+    room.count(0);
     return parent.blocks(in);
   }
 

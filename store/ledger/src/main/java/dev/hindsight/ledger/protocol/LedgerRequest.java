@@ -6,8 +6,7 @@ import dev.hindsight.core.Encoder;
 /** The first byte of a message to a member, a relay or a keeper. Ordinals are sent: only append. */
 public enum LedgerRequest {
   /**
-   * An {@link Offset}, whether the feed's tail is wanted, and {@link CommitBatch} to write back.
-   * Gives a pace, a {@link TimelineHeader} and news. From level 2, a member adds its {@link
+   * A {@link RoundQuestion}. Gives {@link RoundTerms}, a {@link TimelineHeader} and news. From level 2, a member adds its {@link
    * MemberIdentity}.
    */
   READ,

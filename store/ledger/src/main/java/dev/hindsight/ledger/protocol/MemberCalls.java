@@ -1,5 +1,9 @@
 package dev.hindsight.ledger.protocol;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.Map;
+import java.util.stream.Collectors;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -23,7 +27,11 @@ public final class MemberCalls {
   private static final long SYNC_QUESTION_MILLIS = 1_000;
   private static final long SPARE_AGAIN_NANOS = 1_000_000_000;
 
+  /** A node has three rounds out at most, so a member that owes more has been slower than most. */
+  private static final int MOST_OWED = 3;
+
   private final Network network;
+  private final Map<String, AtomicInteger> owed;
   private final List<String> names;
   private volatile List<String> preferred;
   private volatile long sparedNanos = Time.nanos() - SPARE_AGAIN_NANOS;
@@ -35,6 +43,7 @@ public final class MemberCalls {
     }
     this.network = network;
     this.names = List.copyOf(names);
+    owed = names.stream().collect(Collectors.toMap(name -> name, _ -> new AtomicInteger()));
     List<String> shuffled = new ArrayList<>(names);
     Collections.shuffle(shuffled);
     preferred = List.copyOf(shuffled);
@@ -78,8 +87,28 @@ public final class MemberCalls {
     long nowNanos = Time.nanos();
     if (nowNanos - sparedNanos >= SPARE_AGAIN_NANOS) {
       sparedNanos = nowNanos;
-      prefer(names.stream().filter(name -> !name.equals(leader)).toList());
+      putLast(leader);
     }
+  }
+
+  private void putLast(String member) {
+    prefer(names.stream().filter(name -> !name.equals(member)).toList());
+  }
+
+  /** Asks for a round. A member that fails, or falls behind with its answers, is put last. */
+  public CompletableFuture<byte[]> callInRound(String member, byte[] request, long timeoutMillis) {
+    AtomicInteger open = requireNonNull(owed.get(member));
+    if (open.incrementAndGet() > MOST_OWED) {
+      putLast(member);
+    }
+    return call(member, request, timeoutMillis)
+        .whenComplete(
+            (_, failure) -> {
+              open.decrementAndGet();
+              if (failure != null) {
+                putLast(member);
+              }
+            });
   }
 
   public CompletableFuture<byte[]> call(String member, byte[] request, long timeoutMillis) {

@@ -24,6 +24,7 @@ import java.util.random.RandomGenerator;
  * @param aside for long computations
  * @param timeOfDay in milliseconds
  * @param random used only at home
+ * @param cores those that it may use to answer readers
  */
 public record MemberContext(
     Network network,
@@ -35,7 +36,8 @@ public record MemberContext(
     Executor aside,
     LongSupplier timeOfDay,
     RandomGenerator random,
-    Safeguards safeguards) {
+    Safeguards safeguards,
+    int cores) {
   public String self() {
     return network.self();
   }

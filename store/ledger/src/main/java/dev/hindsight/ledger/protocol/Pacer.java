@@ -1,6 +1,5 @@
 package dev.hindsight.ledger.protocol;
 
-import dev.hindsight.core.Time;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
@@ -24,12 +23,13 @@ public final class Pacer {
   /** Relays are never idle, and every query waits for their pace as well as its gateway's. */
   private static final long RELAY_PACE_NANOS = 3_000_000;
 
-  /**
-   * A member or a relay answers 2,500 rounds a second for each of its cores, up to four. That keeps
-   * a small machine about half busy.
-   */
-  private static final long NANOS_PER_ROUND =
-      400_000 / Math.min(4, Runtime.getRuntime().availableProcessors());
+  /** A member or a relay answers 2,500 rounds a second a core, which keeps that about half busy. */
+  private static final long CORE_NANOS_PER_ROUND = 400_000;
+
+  private static final int MOST_CORES = 8;
+
+  /** A member with fewer cores could not serve a large cluster's nodes itself. */
+  private static final int LEAST_LARGE_CORES = 4;
 
   private static final long PERIOD_NANOS = 100_000_000;
   private static final int PERIODS_PER_CENSUS = 10;
@@ -43,14 +43,19 @@ public final class Pacer {
   private long rounds;
   private long neededNanos;
 
-  public Pacer() {
-    this(Time::nanos, NANOS_PER_ROUND);
+  public Pacer(LongSupplier clock, int cores) {
+    this.clock = clock;
+    nanosPerRound = nanosPerRound(cores);
+    periodBeganNanos = clock.getAsLong();
   }
 
-  Pacer(LongSupplier clock, long nanosPerRound) {
-    this.clock = clock;
-    this.nanosPerRound = nanosPerRound;
-    periodBeganNanos = clock.getAsLong();
+  public static long nanosPerRound(int cores) {
+    return CORE_NANOS_PER_ROUND / Math.min(MOST_CORES, cores);
+  }
+
+  /** Whether a member with so many cores may offer room to nodes that have relays. */
+  public static boolean isLarge(int cores) {
+    return cores >= LEAST_LARGE_CORES;
   }
 
   public static long newReaderId(boolean relay) {

@@ -70,7 +70,9 @@ public final class LedgerServer implements AutoCloseable {
             ASIDE,
             Time::epochMillis,
             new SplittableRandom(new SecureRandom().nextLong()),
-            safeguards);
+            safeguards,
+            // The fault checker sets this, so that its rounds take both routes on any machine.
+            Integer.getInteger("hindsight.ledger.cores", Runtime.getRuntime().availableProcessors()));
     return new LedgerServer(folder, context, SnapshotInterval.USUAL, MemberFolder.Room.OF_DISK);
   }
 

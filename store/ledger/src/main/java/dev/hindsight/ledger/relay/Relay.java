@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.relay;
 
+import dev.hindsight.ledger.protocol.RoundQuestion;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
@@ -43,7 +45,7 @@ public final class Relay {
   private final Feed feed = Feed.forReplay();
   private final FollowedCatalog followed = new FollowedCatalog(feed);
   private final RecentLinks links = new RecentLinks();
-  private final Pacer pacer = new Pacer();
+  private final Pacer pacer;
   private final Map<LookUp, CompletableFuture<byte[]>> passedOn = new ConcurrentHashMap<>();
   private final SharedAnswer<Boolean> syncs = new SharedAnswer<>();
   private final AtomicBoolean confirming = new AtomicBoolean();
@@ -56,6 +58,7 @@ public final class Relay {
   private Relay(Network network, MemberCalls readers) {
     this.network = network;
     Scheduler home = new Scheduler.Loop(LoopTimers.current());
+    pacer = new Pacer(home::nanos, Runtime.getRuntime().availableProcessors());
     quickestFirst = new MemberCalls(network, readers.names());
     snapshots =
         new Snapshots(
@@ -119,7 +122,7 @@ public final class Relay {
     Decoder in = new Decoder(request);
     LedgerRequest kind = LedgerRequest.of(in);
     return switch (kind) {
-      case READ -> read(Offset.decode(in), in.bool());
+      case READ -> read(RoundQuestion.decode(in));
       case FEED -> parent.blocks(in);
       case COMMITS ->
           commits(new LookUp.OfCommits(in.natural(), in.signed(), in.signed(), in.number()));
@@ -134,14 +137,17 @@ public final class Relay {
   }
 
   /** A relay that is itself behind says so at once, and its readers turn to another. */
-  private CompletableFuture<byte[]> read(Offset offset, boolean wantsTail) {
+  private CompletableFuture<byte[]> read(RoundQuestion question) {
+    Offset offset = question.offset();
     long paceNanos = pacer.paceNanos(offset.reader());
     return snapshots
         .takeUnlessBehind()
         .thenApply(
             catalog -> {
-              byte[] reply =
-                  parent.version(offset, wantsTail, new Encoder().number(paceNanos)).toBytes();
+              Encoder terms =
+                  new RoundTerms(paceNanos, snapshots.roomPercent())
+                      .encode(new Encoder(), question.wantsRoom());
+              byte[] reply = parent.version(offset, question.wantsTail(), terms).toBytes();
               if (pushedFor.getAndSet(catalog.version()) != catalog.version()) {
                 parent.advance();
               }

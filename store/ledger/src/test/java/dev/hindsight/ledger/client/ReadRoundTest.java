@@ -86,7 +86,7 @@ class ReadRoundTest {
             network, new Scheduler.Loop(home), followed, 1, new FeedFollower.Observer() {});
     return Fiber.await(
             CompletableFuture.supplyAsync(
-                    () -> new ReadRound(calls, follower, -1, home).run(0), home)
+                    () -> new ReadRound(calls, follower, -1, home).run(0, false), home)
                 .join())
         .catalog()
         .version();

@@ -3,6 +3,8 @@ package dev.hindsight.ledger.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.ledger.protocol.RoundQuestion;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
@@ -152,7 +154,7 @@ final class RelayTest {
           rounds.run(
               LoopTimers.current(),
               0,
-              () -> CompletableFuture.completedFuture(new ReadRound.Result(catalog, 0))));
+              () -> CompletableFuture.completedFuture(new ReadRound.Result(catalog, RoundTerms.NO_ROOM, false))));
 
       assertTrue(System.nanoTime() - beganNanos >= RelayedRequest.HEDGE_NANOS);
     }
@@ -165,21 +167,22 @@ final class RelayTest {
       Relays relays = relays(ledger.networks.start("g"));
       Catalog first = ledger.read();
       Offset offset = Offset.of(1, first);
-      news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
+      byte[] question = new RoundQuestion(offset, true, CommitBatch.NONE, false).toBytes();
+      news(relays, question, true);
       ledger.write(3);
 
-      CommitBatch batch = news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
+      CommitBatch batch = news(relays, question, true);
       assertEquals(first.version() + 3, batch.known());
       assertEquals(3, batch.after(first.version()).size());
 
       ledger.write(2);
       CommitBatch further =
-          news(relays, offset.encode(LedgerRequest.READ.begin()).bool(true), true);
+          news(relays, question, true);
       assertEquals(first.version() + 3, further.blocks().getFirst().base());
       assertEquals(first.version() + 5, further.blocks().getLast().end());
       assertEquals(
           5,
-          news(relays, offset.encode(LedgerRequest.FEED.begin()).bool(true).bool(true), false)
+          news(relays, offset.encode(LedgerRequest.FEED.begin()).bool(true).bool(true).toBytes(), false)
               .after(first.version())
               .size(),
           "a reader that lost a reply gets it again");
@@ -193,7 +196,7 @@ final class RelayTest {
       Catalog known = ledger.read();
       FollowedCatalog followed = new FollowedCatalog();
       followed.jumpTo(known.apply(new Change.Setting("key", "set")));
-      ReadRound.Result fromMembers = new ReadRound.Result(known, 0);
+      ReadRound.Result fromMembers = new ReadRound.Result(known, RoundTerms.NO_ROOM, false);
 
       assertEquals(
           fromMembers,
@@ -217,8 +220,8 @@ final class RelayTest {
         new FeedFollower(network, home, followed, 1, new FeedFollower.Observer() {}));
   }
 
-  private static CommitBatch news(Relays relays, Encoder request, boolean paced) {
-    Decoder reply = new Decoder(Fiber.await(relays.call("r0", request.toBytes(), 60_000)));
+  private static CommitBatch news(Relays relays, byte[] request, boolean paced) {
+    Decoder reply = new Decoder(Fiber.await(relays.call("r0", request, 60_000)));
     if (paced) {
       reply.number();
     }

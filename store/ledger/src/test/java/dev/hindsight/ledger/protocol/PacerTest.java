@@ -6,11 +6,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class PacerTest {
-  private static final long NANOS_PER_ROUND = 400_000;
   private static final int READERS = 60;
 
   private final AtomicLong clock = new AtomicLong();
-  private final Pacer pacer = new Pacer(clock::get, NANOS_PER_ROUND);
+  private final Pacer pacer = new Pacer(clock::get, 1);
 
   /** Runs ten seconds of readers that would like a round so often, and counts the last second's. */
   private long roundsASecond(long wishedNanos) {

@@ -73,6 +73,7 @@ public final class TestLedger implements AutoCloseable {
   private final ScheduledExecutorService home =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory());
   private final Path root;
+  private final int cores;
   private final SnapshotInterval snapshots;
   private final Map<String, LedgerServer> servers = new ConcurrentHashMap<>();
 
@@ -86,6 +87,16 @@ public final class TestLedger implements AutoCloseable {
   }
 
   TestLedger(Path root, int members, SnapshotInterval snapshots) {
+    this(root, members, snapshots, 1);
+  }
+
+  /** Its members have the cores to offer room. */
+  public static TestLedger large(Path root, int members) {
+    return new TestLedger(root, members, SnapshotInterval.USUAL, 8);
+  }
+
+  private TestLedger(Path root, int members, SnapshotInterval snapshots, int cores) {
+    this.cores = cores;
     this.snapshots = snapshots;
     this.root = root;
     names = IntStream.range(0, members).mapToObj(i -> "l" + i).toList();
@@ -119,7 +130,8 @@ public final class TestLedger implements AutoCloseable {
             Thread::startVirtualThread,
             System::currentTimeMillis,
             new Random(),
-            Safeguards.NONE);
+            Safeguards.NONE,
+ cores);
     servers.put(
         name,
         new LedgerServer(

@@ -69,7 +69,7 @@ class UpgradedStartTest {
               Runnable::run,
               () -> 0,
               new Random(0),
-              Safeguards.NONE);
+              Safeguards.NONE, 1);
 
       ColdStart.Seed seed = new ColdStart(context).run(members, 1, StartOrder.UNFORCED).join();
 

@@ -1,5 +1,9 @@
 package dev.hindsight.ledger.client;
 
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
+import dev.hindsight.wire.Service;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
@@ -70,6 +74,19 @@ public class SimulatedClient implements LedgerClient {
           });
       return timer;
     }
+
+    /** Its result is never read. */
+    @Override
+    @SuppressWarnings("unchecked")
+    public <V> ScheduledFuture<V> schedule(Callable<V> task, long delay, TimeUnit unit) {
+      FutureTask<V> call = new FutureTask<>(task);
+      Runnable rethrowing =
+          () -> {
+            call.run();
+            call.resultNow();
+          };
+      return (ScheduledFuture<V>) schedule(rethrowing, delay, unit);
+    }
   }
 
   private final Simulator.Host host;
@@ -79,6 +96,9 @@ public class SimulatedClient implements LedgerClient {
   private final MemberCalls members;
   private final FeedFollower follower;
   private final CommandSender sender;
+  private final long readerId;
+  private RoundRouter rounds;
+  private Consumer<String> routes = _ -> {};
   private Catalog latest;
   private GatewayWitness witness;
 
@@ -86,9 +106,8 @@ public class SimulatedClient implements LedgerClient {
     this.host = host;
     this.random = random;
     members = new MemberCalls(host, names);
-    follower =
-        new FeedFollower(
-            host, host, followed, random.nextLong(Long.MAX_VALUE), new FeedFollower.Observer() {});
+    readerId = random.nextLong(Long.MAX_VALUE);
+    follower = new FeedFollower(host, host, followed, readerId, new FeedFollower.Observer() {});
     sender =
         new CommandSender(
             host,
@@ -117,6 +136,16 @@ public class SimulatedClient implements LedgerClient {
     return this;
   }
 
+  /** Makes its process a relay for others too, and tells of the route of each of its own rounds. */
+  public SimulatedClient through(List<String> relays, Consumer<String> observer) {
+    MemberCalls ofRelay = new MemberCalls(host, members.names());
+    shuffled().forEach(member -> ofRelay.prefer(List.of(member)));
+    host.serve(Service.RELAY, new SimulatedRelay(host, loop, ofRelay, ~readerId));
+    rounds = new RoundRouter(members, follower, new Relays(host, host, relays), host, readerId);
+    routes = observer;
+    return this;
+  }
+
   private List<String> shuffled() {
     List<String> order = new ArrayList<>(members.names());
     Collections.shuffle(order, random);
@@ -126,10 +155,13 @@ public class SimulatedClient implements LedgerClient {
   @Override
   public CompletableFuture<Catalog> snapshot() {
     shuffled().forEach(member -> members.prefer(List.of(member)));
-    return new ReadRound(members, follower, latest == null ? -1 : latest.version(), loop)
-        .run(0)
+    long returnedBefore = latest == null ? -1 : latest.version();
+    return (rounds == null
+            ? new ReadRound(members, follower, returnedBefore, loop).run(0, false)
+            : rounds.run(loop, returnedBefore, 0))
         .thenApply(
             result -> {
+              routes.accept(result.relayed() ? "relayed round" : "direct round");
               if (latest == null || result.catalog().version() > latest.version()) {
                 latest = result.catalog();
               }

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 /** Checks that each feature which the run was to exercise has served. */
 record Features(History history, Verdict verdict) {
   private static final int LEAST_REQUESTS = 5;
+  private static final int LEAST_ROUNDS = 500;
   private static final int LEAST_FRAGMENTS = 200;
 
   void check() {
@@ -89,6 +90,15 @@ record Features(History history, Verdict verdict) {
             () ->
                 "gateways replayed only %d queries, and did %d tasks of another's build"
                     .formatted(copies.replays(), copies.sharedTasks()));
+      }
+      case ROUNDS -> {
+        Copies copies = history.copies();
+        verdict.expect(
+            Promise.EXERCISED,
+            copies.directRounds() >= LEAST_ROUNDS && copies.relayedRounds() >= LEAST_REQUESTS,
+            () ->
+                "gateways sent only %d rounds to the members, and %d through relays"
+                    .formatted(copies.directRounds(), copies.relayedRounds()));
       }
       case SPLITS -> need(1, "splits", history.splits().stream());
       case UPGRADE ->

@@ -12,6 +12,8 @@ import java.util.Set;
  * @param onTables how many fragments they were seen to have answered by the stores' tables
  * @param replays the most that one process was seen to have replayed, to warm up
  * @param sharedTasks the most tasks that one was seen to have done for others' builds
+ * @param directRounds the most rounds that one was seen to have sent straight to the members
+ * @param relayedRounds the most that one was seen to have sent through relays
  * @param shortcuts those that they listed when they analysed each shape
  * @param unread the gateways that never finished their last read of everything
  */
@@ -21,6 +23,8 @@ public record Copies(
     long onTables,
     long replays,
     long sharedTasks,
+    long directRounds,
+    long relayedRounds,
     Map<View.Shape, Set<String>> shortcuts,
     List<Size> sizes,
     List<Pause> pauses,

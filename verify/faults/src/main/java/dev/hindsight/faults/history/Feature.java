@@ -29,6 +29,8 @@ public enum Feature {
   SPLITS,
   /** Replays before a gateway is ready, and shared builds. Only its own name turns it on. */
   WARMUP,
+  /** Rounds that go straight to the members, beside relays. Only its own name turns it on. */
+  ROUNDS,
   UPGRADE;
 
   public String label() {

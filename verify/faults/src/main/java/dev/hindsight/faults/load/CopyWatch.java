@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
 /** Notes what gateways say of their serving copies. */
 public final class CopyWatch {
   private static final Pattern METRIC =
-      Pattern.compile("(?m)^hindsight_(?:copy|work|table|warmup)_(\\w+) (\\S+)");
+      Pattern.compile("(?m)^hindsight_(?:copy|work|table|warmup|ledger)_(\\w+) (\\S+)");
 
   private final Gateways gateways;
   private final Map<Integer, Long> builds = new ConcurrentHashMap<>();
@@ -37,6 +37,8 @@ public final class CopyWatch {
   private final AtomicLong onTables = new AtomicLong();
   private final LongAccumulator replays = new LongAccumulator(Math::max, 0);
   private final LongAccumulator sharedTasks = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator directRounds = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator relayedRounds = new LongAccumulator(Math::max, 0);
   private final AtomicLong rebuilds = new AtomicLong();
   private final Collection<Copies.Size> sizes = new ConcurrentLinkedQueue<>();
   private final Collection<Copies.Pause> pauses = new ConcurrentLinkedQueue<>();
@@ -65,6 +67,8 @@ public final class CopyWatch {
               0, answers - Objects.requireNonNullElse(tableAnswers.put(gateway, answers), 0L)));
       replays.accumulate(metrics.getOrDefault("replays_total", 0L));
       sharedTasks.accumulate(metrics.getOrDefault("shared_tasks_total", 0L));
+      directRounds.accumulate(metrics.getOrDefault("direct_rounds_total", 0L));
+      relayedRounds.accumulate(metrics.getOrDefault("relayed_rounds_total", 0L));
       sizes.add(
           new Copies.Size(
               gateway,
@@ -131,6 +135,8 @@ public final class CopyWatch {
         onTables.get(),
         replays.get(),
         sharedTasks.get(),
+        directRounds.get(),
+        relayedRounds.get(),
         Map.copyOf(shortcuts),
         List.copyOf(sizes),
         List.copyOf(pauses),
