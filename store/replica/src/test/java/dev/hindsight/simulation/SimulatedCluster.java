@@ -226,7 +226,7 @@ final class SimulatedCluster {
             () -> simulator.nowMillis() + clockError,
             simulator.random,
             new Safeguards(gatewaysInFile, simulator.leaseMillis),
- MEMBER_CORES);
+            MEMBER_CORES);
     Member member = new Member(context, raft, plan.cramped() ? 600 : LogStateMachine.RECENT_BYTES);
     host.serve(Service.LEDGER, member);
     member.start();

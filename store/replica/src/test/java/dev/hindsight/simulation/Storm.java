@@ -73,7 +73,11 @@ final class Storm {
     simulator.hasRelays = kind == Kind.RELAYED;
     String stores = simulator.pick(LAYOUTS);
     Plan plan =
-        new Plan(Plan.of(stores).layout(), oneIn(simulator.hasRelays ? 2 : 6) ? 5 : 3, random.nextBoolean(), oneIn(3));
+        new Plan(
+            Plan.of(stores).layout(),
+            oneIn(simulator.hasRelays ? 2 : 6) ? 5 : 3,
+            random.nextBoolean(),
+            oneIn(3));
     simulator.note(
         stores + (plan.cramped() ? ", cramped" : "") + (plan.sparesConfigured() ? "" : ", stale"));
     cluster = new SimulatedCluster(simulator, plan);

@@ -62,7 +62,13 @@ public final class FaultsCommand implements Callable<Integer> {
       EnumSet.range(Feature.STREAMS, Feature.UPGRADE);
 
   private static final Set<Feature> NOT_IN_ALL =
-      Set.of(Feature.JOINS, Feature.TABLES, Feature.NAMED, Feature.SOURCES, Feature.WARMUP, Feature.ROUNDS);
+      Set.of(
+          Feature.JOINS,
+          Feature.TABLES,
+          Feature.NAMED,
+          Feature.SOURCES,
+          Feature.WARMUP,
+          Feature.ROUNDS);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;

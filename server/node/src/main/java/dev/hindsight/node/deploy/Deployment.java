@@ -51,7 +51,10 @@ public final class Deployment {
         folder + " already holds a cluster; 'cluster add-node' adds to it");
     List<RolePlacement.Site> sites =
         IntStream.range(0, hosts.size())
-            .mapToObj(index -> new RolePlacement.Site(names.apply(index), hosts.get(index).zone(), hosts.get(index).cores()))
+            .mapToObj(
+                index ->
+                    new RolePlacement.Site(
+                        names.apply(index), hosts.get(index).zone(), hosts.get(index).cores()))
             .toList();
     Set<String> taken = new HashSet<>(hosts.stream().map(Host::address).toList());
     ClusterConfig config =

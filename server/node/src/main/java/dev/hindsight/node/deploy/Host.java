@@ -44,7 +44,11 @@ public record Host(String host, int port, String zone, int cores) {
       Host place = of(fields[0], others == 2 ? fields[1] : null, firstPort, hosts);
       Host host =
           sized
-              ? new Host(place.host, place.port, place.zone, Integer.parseInt(last.substring(CORES.length())))
+              ? new Host(
+                  place.host,
+                  place.port,
+                  place.zone,
+                  Integer.parseInt(last.substring(CORES.length())))
               : place;
       Usage.require(
           hosts.stream().noneMatch(other -> other.address().equals(host.address())),

@@ -33,7 +33,8 @@ class RolePlacementTest {
     return place(topology, sites, zones > 1);
   }
 
-  private static ClusterConfig place(Topology topology, List<RolePlacement.Site> sites, boolean tls) {
+  private static ClusterConfig place(
+      Topology topology, List<RolePlacement.Site> sites, boolean tls) {
     return RolePlacement.place(
         topology,
         sites,
@@ -70,7 +71,10 @@ class RolePlacementTest {
             .toList();
 
     ClusterConfig config =
-        place(new Topology(STORES, 1, Map.of(), 3, null, null, null, null, 0, List.of()), sites, true);
+        place(
+            new Topology(STORES, 1, Map.of(), 3, null, null, null, null, 0, List.of()),
+            sites,
+            true);
 
     assertEquals(List.of("n7", "n20", "n21", "n40", "n47"), config.namesWith(Role.LEDGER));
     assertEquals(37, config.namesWith(Role.GATEWAY).size());

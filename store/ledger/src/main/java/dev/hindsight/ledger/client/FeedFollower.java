@@ -1,7 +1,5 @@
 package dev.hindsight.ledger.client;
 
-import dev.hindsight.ledger.protocol.RoundQuestion;
-import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
@@ -13,6 +11,8 @@ import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.Offset;
+import dev.hindsight.ledger.protocol.RoundQuestion;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.protocol.TimelineHeader;
 import dev.hindsight.wire.Network;
@@ -184,11 +184,7 @@ final class FeedFollower {
     followed.follow(asked, batch);
     Timeline timeline = sender.timeline();
     return new Answer(
-        terms,
-        sender,
-        batch.known(),
-        timeline == null ? asked.era() : timeline.era(),
-        identity);
+        terms, sender, batch.known(), timeline == null ? asked.era() : timeline.era(), identity);
   }
 
   /** Takes a node that has just served a round as the parent. */

@@ -2,7 +2,6 @@ package dev.hindsight.ledger.client;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -12,6 +11,7 @@ import dev.hindsight.ledger.protocol.CommitBatch;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.RoundQuestion;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -34,10 +34,10 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>Where the members have room, one more is asked, so that a short stall of any delays nothing.
- * The others are asked only when the first fail or are slow, and then take their places. A majority that knows
- * less than an earlier round returned has lost its data, and is neither believed nor told. Nor is a
- * member of another history, however far that has got. A majority must be of one era, and include
- * no process that another member knows to have been replaced.
+ * The others are asked only when the first fail or are slow, and then take their places. A majority
+ * that knows less than an earlier round returned has lost its data, and is neither believed nor
+ * told. Nor is a member of another history, however far that has got. A majority must be of one
+ * era, and include no process that another member knows to have been replaced.
  */
 final class ReadRound {
   record Result(Catalog catalog, RoundTerms terms, boolean relayed) {}
@@ -321,7 +321,9 @@ final class ReadRound {
     follower.confirm(catalog.version());
     // A parent that was merely the last of those asked stays the parent.
     follower.adopt(
-        parentAmong(asksSpare && !askedAll ? witnesses.subList(0, members.majority() + 1) : confirming).parent);
+        parentAmong(
+                asksSpare && !askedAll ? witnesses.subList(0, members.majority() + 1) : confirming)
+            .parent);
     result.complete(new Result(catalog, terms, false));
   }
 }

@@ -94,10 +94,7 @@ final class RelayedRounds {
     RoundQuestion question = follower.question(true, CommitBatch.NONE);
     long confirmedBefore = follower.confirmed();
     return relays
-        .call(
-            relay.node(),
-            question.toBytes(),
-            CALL_TIMEOUT_MILLIS)
+        .call(relay.node(), question.toBytes(), CALL_TIMEOUT_MILLIS)
         .whenComplete(
             (_, failure) -> {
               if (failure != null

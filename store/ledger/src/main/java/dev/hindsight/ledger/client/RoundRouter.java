@@ -68,7 +68,9 @@ final class RoundRouter {
         .thenApply(result -> heard(result, beganNanos));
   }
 
-  /** Relays are asked too if the members fail or keep it waiting. Then only their failure counts. */
+  /**
+   * Relays are asked too if the members fail or keep it waiting. Then only their failure counts.
+   */
   private CompletableFuture<ReadRound.Result> race(
       CompletableFuture<ReadRound.Result> direct,
       Supplier<CompletableFuture<ReadRound.Result>> ofRelays,

@@ -2,15 +2,15 @@ package dev.hindsight.ledger.client;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.hindsight.ledger.protocol.RoundTerms;
-import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MovingMedian;
 import dev.hindsight.core.Time;
+import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.RestingPoller;
@@ -90,7 +90,8 @@ public final class Snapshots {
 
   public Snapshots(MemberCalls members, FollowedCatalog followed, Relays relays, long readerId) {
     this.members = members;
-    Scheduler home = new Scheduler.Loop(requireNonNullElse(members.sideLoop(), LoopTimers.current()));
+    Scheduler home =
+        new Scheduler.Loop(requireNonNullElse(members.sideLoop(), LoopTimers.current()));
     follower =
         new FeedFollower(
             members.network(),
@@ -271,9 +272,7 @@ public final class Snapshots {
     Catalog last = returned;
     long returnedBefore = last == null ? -1 : last.version();
     rounds
-        .run(
-            home,
-returnedBefore, slackNanos)
+        .run(home, returnedBefore, slackNanos)
         .whenComplete(
             (result, failure) -> {
               if (failure == null) {

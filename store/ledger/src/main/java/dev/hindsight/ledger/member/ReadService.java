@@ -1,7 +1,5 @@
 package dev.hindsight.ledger.member;
 
-import dev.hindsight.ledger.protocol.RoundQuestion;
-import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -23,6 +21,8 @@ import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.MemberContext;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Pacer;
+import dev.hindsight.ledger.protocol.RoundQuestion;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.LedgerState;
 import dev.hindsight.ledger.state.ShardHistory;

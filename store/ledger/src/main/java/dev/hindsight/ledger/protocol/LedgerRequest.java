@@ -6,8 +6,8 @@ import dev.hindsight.core.Encoder;
 /** The first byte of a message to a member, a relay or a keeper. Ordinals are sent: only append. */
 public enum LedgerRequest {
   /**
-   * A {@link RoundQuestion}. Gives {@link RoundTerms}, a {@link TimelineHeader} and news. From level 2, a member adds its {@link
-   * MemberIdentity}.
+   * A {@link RoundQuestion}. Gives {@link RoundTerms}, a {@link TimelineHeader} and news. From
+   * level 2, a member adds its {@link MemberIdentity}.
    */
   READ,
   /** The leader's era, its {@link CommitBatch}, and the version that each store holds. */

@@ -2,8 +2,6 @@ package dev.hindsight.ledger.protocol;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -16,10 +14,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The ledger's nodes as one caller reaches them. Thread-safe. */

@@ -72,7 +72,8 @@ public final class LedgerServer implements AutoCloseable {
             new SplittableRandom(new SecureRandom().nextLong()),
             safeguards,
             // The fault checker sets this, so that its rounds take both routes on any machine.
-            Integer.getInteger("hindsight.ledger.cores", Runtime.getRuntime().availableProcessors()));
+            Integer.getInteger(
+                "hindsight.ledger.cores", Runtime.getRuntime().availableProcessors()));
     return new LedgerServer(folder, context, SnapshotInterval.USUAL, MemberFolder.Room.OF_DISK);
   }
 

@@ -1,7 +1,5 @@
 package dev.hindsight.ledger.relay;
 
-import dev.hindsight.ledger.protocol.RoundQuestion;
-import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
@@ -22,6 +20,8 @@ import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.Offset;
 import dev.hindsight.ledger.protocol.Pacer;
+import dev.hindsight.ledger.protocol.RoundQuestion;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;

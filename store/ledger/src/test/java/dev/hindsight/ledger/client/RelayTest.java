@@ -3,12 +3,9 @@ package dev.hindsight.ledger.client;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.ledger.protocol.RoundQuestion;
-import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
@@ -18,6 +15,8 @@ import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.Offset;
+import dev.hindsight.ledger.protocol.RoundQuestion;
+import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.protocol.TimelineHeader;
 import dev.hindsight.ledger.raft.TestLedger;
@@ -154,7 +153,9 @@ final class RelayTest {
           rounds.run(
               LoopTimers.current(),
               0,
-              () -> CompletableFuture.completedFuture(new ReadRound.Result(catalog, RoundTerms.NO_ROOM, false))));
+              () ->
+                  CompletableFuture.completedFuture(
+                      new ReadRound.Result(catalog, RoundTerms.NO_ROOM, false))));
 
       assertTrue(System.nanoTime() - beganNanos >= RelayedRequest.HEDGE_NANOS);
     }
@@ -176,13 +177,15 @@ final class RelayTest {
       assertEquals(3, batch.after(first.version()).size());
 
       ledger.write(2);
-      CommitBatch further =
-          news(relays, question, true);
+      CommitBatch further = news(relays, question, true);
       assertEquals(first.version() + 3, further.blocks().getFirst().base());
       assertEquals(first.version() + 5, further.blocks().getLast().end());
       assertEquals(
           5,
-          news(relays, offset.encode(LedgerRequest.FEED.begin()).bool(true).bool(true).toBytes(), false)
+          news(
+                  relays,
+                  offset.encode(LedgerRequest.FEED.begin()).bool(true).bool(true).toBytes(),
+                  false)
               .after(first.version())
               .size(),
           "a reader that lost a reply gets it again");

@@ -32,7 +32,8 @@ class ImagesTest implements Scheduler {
               this,
               () -> 0,
               new Random(1),
-              Safeguards.NONE, 1));
+              Safeguards.NONE,
+              1));
   private long nowMicros;
   private int made;
 

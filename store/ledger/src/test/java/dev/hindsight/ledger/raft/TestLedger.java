@@ -131,7 +131,7 @@ public final class TestLedger implements AutoCloseable {
             System::currentTimeMillis,
             new Random(),
             Safeguards.NONE,
- cores);
+            cores);
     servers.put(
         name,
         new LedgerServer(

@@ -69,7 +69,8 @@ class UpgradedStartTest {
               Runnable::run,
               () -> 0,
               new Random(0),
-              Safeguards.NONE, 1);
+              Safeguards.NONE,
+              1);
 
       ColdStart.Seed seed = new ColdStart(context).run(members, 1, StartOrder.UNFORCED).join();
 

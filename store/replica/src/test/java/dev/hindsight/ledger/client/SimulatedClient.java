@@ -1,9 +1,5 @@
 package dev.hindsight.ledger.client;
 
-import java.util.concurrent.Callable;
-import java.util.concurrent.FutureTask;
-import java.util.function.Consumer;
-import dev.hindsight.wire.Service;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
@@ -19,14 +15,18 @@ import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.simulation.Simulator;
+import dev.hindsight.wire.Service;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Delayed;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
