@@ -82,10 +82,12 @@ final class BorrowedSegments implements AutoCloseable {
 
   private List<Part> borrow(Shard shard, byte[] request, Predicate<Term> wanted) {
     return ReplicaClient.onSome(
+        network,
         shard,
-        node -> {
+        turn -> {
+          String node = turn.node();
           SegmentService.Offer offer =
-              SegmentService.Offer.decode(new Decoder(callsTo(node).once(request)));
+              SegmentService.Offer.decode(new Decoder(turn.await(callsTo(node).call(request))));
           Loan loan = new Loan(node, offer);
           loans.add(loan);
           renewLater(loan);

@@ -11,7 +11,11 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -26,6 +30,35 @@ final class ReplicaClient {
   private static final Set<ErrorCode> TELLING =
       EnumSet.of(ErrorCode.VERSION_GONE, ErrorCode.OVERLOADED);
 
+  private static final long MILLIS_BETWEEN_LOOKS = 100;
+
+  private static final class Silent extends RuntimeException {
+    Silent() {
+      super(null, null, false, false);
+    }
+  }
+
+  /** One node's turn to be asked. */
+  record Turn(Network network, String node, boolean isLastResort) {
+    /** Waits for the node's reply, unless it falls silent while others are left to ask. */
+    byte[] await(CompletableFuture<byte[]> reply) {
+      while (!isLastResort && !reply.isDone()) {
+        checkHeard();
+        Fiber.await(
+            reply
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, MILLIS_BETWEEN_LOOKS, TimeUnit.MILLISECONDS));
+      }
+      return Fiber.await(reply);
+    }
+
+    private void checkHeard() {
+      if (!isLastResort && network.isSilent(node)) {
+        throw new Silent();
+      }
+    }
+  }
+
   private final Network network;
 
   ReplicaClient(Network network) {
@@ -38,37 +71,47 @@ final class ReplicaClient {
    */
   List<Commit> commitsAfter(Shard shard, long history, long commit) {
     return onSome(
+        network,
         shard,
-        node -> {
+        turn -> {
           ReplicaRequest pull = new ReplicaRequest.Pull(history, commit, List.of());
-          List<Commit> commits = Commit.pulled(ask(node, shard, pull));
+          List<Commit> commits = Commit.pulled(ask(turn, shard, pull));
           if (!commits.isEmpty()) {
             return commits;
           }
-          long applied = new Decoder(ask(node, shard, new ReplicaRequest.Probe())).number();
-          commits = applied > commit ? Commit.pulled(ask(node, shard, pull)) : commits;
+          long applied = new Decoder(ask(turn, shard, new ReplicaRequest.Probe())).number();
+          commits = applied > commit ? Commit.pulled(ask(turn, shard, pull)) : commits;
           if (commits.isEmpty()) {
             throw applied > commit
                 ? new HindsightException(
                     ErrorCode.VERSION_GONE, "replicas have forgotten some commits")
-                : new HindsightException(ErrorCode.NOT_READY, node + " has not caught up");
+                : new HindsightException(ErrorCode.NOT_READY, turn.node + " has not caught up");
           }
           return commits;
         });
   }
 
-  private byte[] ask(String node, Shard shard, ReplicaRequest request) {
-    return Fiber.await(
-        network.call(node, Service.REPLICA, request.encode(shard.id()), ANSWER_MILLIS));
+  private byte[] ask(Turn turn, Shard shard, ReplicaRequest request) {
+    return turn.await(
+        network.call(turn.node, Service.REPLICA, request.encode(shard.id()), ANSWER_MILLIS));
   }
 
-  static <T> T onSome(Shard shard, Function<String, T> attempt) {
+  /**
+   * Tries a shard's nodes until one succeeds. One that is paused or cut off is passed over, and
+   * waited for only if all the others fail.
+   */
+  static <T> T onSome(Network network, Shard shard, Function<Turn, T> attempt) {
     List<String> nodes = new ArrayList<>(shard.nodes());
     Collections.shuffle(nodes);
+    Deque<Turn> turns = new ArrayDeque<>();
+    nodes.forEach(node -> turns.add(new Turn(network, node, false)));
     HindsightException worst = null;
-    for (String node : nodes) {
+    for (Turn turn; (turn = turns.poll()) != null; ) {
       try {
-        return attempt.apply(node);
+        turn.checkHeard();
+        return attempt.apply(turn);
+      } catch (Silent _) {
+        turns.add(new Turn(network, turn.node, true));
       } catch (HindsightException failure) {
         if (failure.code() == ErrorCode.CANCELLED) {
           throw failure;

@@ -22,11 +22,6 @@ record RetryingCalls(Network network, String node, Service service, Runnable che
     return network.call(node, service, request, ANSWER_MILLIS);
   }
 
-  /** It blocks. */
-  byte[] once(byte[] request) {
-    return Fiber.await(call(request));
-  }
-
   /**
    * Asks a node that has answered before; the result blocks. Starting again elsewhere would add to
    * the load that makes it slow, so only a quick failure, as of a node that is down, is final at
