@@ -13,13 +13,13 @@ import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** What a copy asks of replicas. Each request goes to a shard's nodes in turn, and blocks. */

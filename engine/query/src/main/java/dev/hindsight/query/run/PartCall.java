@@ -44,7 +44,7 @@ final class PartCall implements StoreCall {
         new ShardCall(
             run,
             shards.getFirst(),
-            requireNonNull(to.part()).holders(),
+            new HolderPolicy(run, requireNonNull(to.part()).holders()),
             fragment,
             request,
             keyTerms);
@@ -73,7 +73,7 @@ final class PartCall implements StoreCall {
     if (onTables != null) {
       try {
         return onTables.page(rows);
-      } catch (ShardCall.Unserved _) {
+      } catch (HolderPolicy.Unserved _) {
         fallBack(onTables);
       }
     }
@@ -109,13 +109,13 @@ final class PartCall implements StoreCall {
               shard.id(),
               run.query().catalog().lastCommit(shard.id()),
               run.query().deadline().remainingMillis());
-      onShards.add(new ShardCall(run, shard, null, fragment, own, 0));
+      onShards.add(ShardCall.onReplicas(run, shard, fragment, own, 0));
     }
   }
 
   private Page pageOfShards(int rows) {
     Page page = onShards.element().page(rows);
-    while (delivered != null && onShards.element().hasRestarted()) {
+    while (delivered != null && onShards.element().restarts() > 0) {
       // That page lacks rows, and only a whole one can be compared with what was taken.
       if (++restarts > MOST_RESTARTS) {
         throw ShardCall.cutShort(run, store(), "its replicas keep failing midway");

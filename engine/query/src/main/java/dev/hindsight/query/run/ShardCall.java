@@ -2,12 +2,10 @@ package dev.hindsight.query.run;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
-import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Time;
 import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.fragment.Delivered;
@@ -18,40 +16,21 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One fragment on one shard. It asks another replica when the first fails or is slow, and reads on
- * from the one that answers first. If that one fails or falls silent midway, another starts afresh,
- * and the rows that have been {@link Delivered} are left out. If all fail, it looks whether the
- * shard has moved since the query's snapshot.
- *
- * <p>The holders of a part's tables are asked in the same way, but given up soon, since a {@link
- * PartCall} can turn to the shards.
+ * One fragment on one shard, or on a part's tables. It asks another node when the first fails or is
+ * slow, as far as its {@link CallPolicy} allows, and reads on from the one that answers first. If
+ * that one fails or falls silent midway, another starts afresh, and the rows that have been {@link
+ * Delivered} are left out.
  */
 final class ShardCall implements StoreCall {
-  private static final long HEDGE_NANOS = 20_000_000;
-
-  /**
-   * A holder is hedged once it takes twice its usual time, but never before it would end a page.
-   */
-  private static final long LEAST_HEDGE_NANOS = 6_000_000;
-
-  private static final int MOST_LIGHT_BYTES = 4096;
-  private static final int MOST_LIGHT_ENTRIES = 10_000;
-  private static final int MOST_HOLDERS_TRIED = 3;
-
   /** Once its replicas have been silent for this long, a hedge needs no budget. */
   private static final long OVERDUE_NANOS = ReplicaSelector.OVERDUE_NANOS;
-
-  /** Once a page has been wanted for this long, replicas that have failed are not asked again. */
-  private static final long RETRY_NANOS = 4_000_000_000L;
 
   /**
    * A replica that is alive may keep a request for so long. The network finds out one that is not.
@@ -61,30 +40,10 @@ final class ShardCall implements StoreCall {
   /** Starting afresh repeats work, so the wait for a silent replica grows with the call's age. */
   private static final long MOST_PATIENCE_NANOS = 1_000_000_000;
 
-  private static final int WAITED_PER_LEFT = 7;
-
-  /** A fault in the fragment itself would stop every replica at the same row. */
-  private static final int MOST_RESTARTS = 8;
-
-  /**
-   * Replicas that cannot be reached are tried this often; one that is getting ready, until the
-   * timeout.
-   */
-  private static final int PASSES = 3;
-
-  private static final long PAUSE_BETWEEN_PASSES_NANOS = 10_000_000;
-
   /** The rows so far cannot be completed. The query may start again. */
   static final class CutShort extends HindsightException {
     CutShort(ErrorCode code, String message) {
       super(code, message);
-    }
-  }
-
-  /** No holder of a part will give the next page. */
-  static final class Unserved extends RuntimeException {
-    Unserved() {
-      super(null, null, false, false);
     }
   }
 
@@ -93,28 +52,19 @@ final class ShardCall implements StoreCall {
 
   private final QueryRun run;
   private final Shard shard;
-  private final boolean isOfPart;
+  private final CallPolicy policy;
   private final Fragment fragment;
   private final byte[] request;
   private final ReplicaSelector.View view;
   private final List<Attempt> attempts = new ArrayList<>(1);
 
   private final ArrivedPages arrived;
-  private ReplicaSelector.Holders replicas;
-
-  /** The mask of the replicas that the shard has left since the query's snapshot. */
-  private long gone;
-
-  /** The layout of a moment after all replicas had failed to give the page that is wanted. */
-  private @Nullable CompletableFuture<Optional<Layout>> newLayout;
 
   private long startNanos;
   private long wantedNanos;
   private long sentNanos;
   private long tried;
-  private int passes = 1;
   private int restarts;
-  private boolean gettingReady;
   private boolean finished;
   private boolean stalled;
 
@@ -130,21 +80,15 @@ final class ShardCall implements StoreCall {
   /** Null while no page has left rows to come. */
   private @Nullable Delivered delivered;
 
-  private @Nullable HindsightException lastFailure;
-
-  /**
-   * Notes the call with its run.
-   *
-   * @param holders those of a part that has the shard, or null to ask the shard's replicas
-   */
+  /** Notes the call with its run. */
   ShardCall(
       QueryRun run,
       Shard shard,
-      ReplicaSelector.@Nullable Holders holders,
+      CallPolicy policy,
       Fragment fragment,
       byte[] request,
       long keyTerms) {
-    isOfPart = holders != null;
+    this.policy = policy;
     this.run = run;
     this.shard = shard;
     this.fragment = fragment;
@@ -152,10 +96,11 @@ final class ShardCall implements StoreCall {
     arrived = new ArrivedPages(run.account());
     view = run.federation().selector().view();
     view.called();
-    replicas = holders != null ? holders : view.replicas(run.query().catalog().layout(), shard);
     // A long query's requests give way at a replica, so their time says nothing of its capacity.
     if (!Fiber.isLong()) {
-      if (run.query().congestion().asks(storeName(), run::sendRound, this::explain)) {
+      if (run.query()
+          .congestion()
+          .asks(storeName(), run::sendRound, refusal -> policy.explain(this, refusal))) {
         run.disturbed();
       }
       asking = true;
@@ -164,18 +109,9 @@ final class ShardCall implements StoreCall {
     run.requested();
   }
 
-  private HindsightException explain(HindsightException refusal) {
-    return !isOfPart && Arrays.stream(replicas.nodes()).allMatch(this::isSilent)
-        ? silent()
-        : refusal;
-  }
-
-  private boolean isSilent(ReplicaSelector.Node node) {
-    return run.federation().network().isSilent(node.name);
-  }
-
-  private HindsightException silent() {
-    return unreachable("its replicas do not answer");
+  static ShardCall onReplicas(
+      QueryRun run, Shard shard, Fragment fragment, byte[] request, long keyTerms) {
+    return new ShardCall(run, shard, new ReplicaPolicy(run, shard), fragment, request, keyTerms);
   }
 
   /** Sends the first requests of calls that were made together. */
@@ -185,13 +121,13 @@ final class ShardCall implements StoreCall {
     int[] choices =
         Fiber.isLong()
             ? null
-            : Round.choose(calls.stream().map(call -> call.replicas).toList(), now);
+            : Round.choose(calls.stream().map(call -> call.policy.nodes()).toList(), now);
     for (int i = 0; i < calls.size(); i++) {
       ShardCall call = calls.get(i);
 
       call.startNanos = now;
       call.wantedNanos = now;
-      call.ask(choices == null ? call.replicas.best(0, now) : choices[i], now);
+      call.ask(choices == null ? call.policy.next(0, now) : choices[i], now);
     }
   }
 
@@ -238,15 +174,10 @@ final class ShardCall implements StoreCall {
       }
       long now = Time.nanos();
       if (attempts.isEmpty()) {
-        failOver(now);
+        policy.failOver(this, now);
         continue;
       }
-
-      // A pause may end, so silent replicas get most of the query's time.
-      long spareNanos = leftNanos() - (now - wantedNanos) / WAITED_PER_LEFT;
-      if (!isOfPart && spareNanos <= 0 && awaited().allMatch(this::isSilent)) {
-        throw silent();
-      }
+      long mayWait = policy.mayWaitNanos(this, now);
       run.query().deadline().check();
       long patience = patienceNanos();
       if (now - sentNanos >= patience) {
@@ -254,7 +185,7 @@ final class ShardCall implements StoreCall {
         hedge(now, patience);
         continue;
       }
-      waitForAny(Math.min(patience - (now - sentNanos), Math.max(spareNanos, HEDGE_NANOS)));
+      waitForAny(Math.min(patience - (now - sentNanos), mayWait));
     }
   }
 
@@ -263,9 +194,9 @@ final class ShardCall implements StoreCall {
     return finished || delivered == null || delivered.isBorneOut();
   }
 
-  /** Whether a replica has taken over from one that had given pages. */
-  boolean hasRestarted() {
-    return restarts > 0;
+  /** How often a node has taken over from one that had given pages. */
+  int restarts() {
+    return restarts;
   }
 
   /**
@@ -326,69 +257,83 @@ final class ShardCall implements StoreCall {
   private void release(int replica, long waiting) {
     run.federation()
         .network()
-        .tell(replicas.nodes()[replica].name, Service.FRAGMENT, FragmentRequests.close(waiting));
+        .tell(node(replica).name, Service.FRAGMENT, FragmentRequests.close(waiting));
   }
 
   private long patienceNanos() {
-    long least = Fiber.isLong() ? OVERDUE_NANOS / 2 : usualPatienceNanos();
+    long least = Fiber.isLong() ? OVERDUE_NANOS / 2 : policy.patienceNanos(this);
     return Math.min(least + (sentNanos - startNanos) / 4, MOST_PATIENCE_NANOS);
   }
 
-  private long usualPatienceNanos() {
-    if (!isOfPart || chosen >= 0 || attempts.size() != 1 || !isLight()) {
-      return HEDGE_NANOS;
-    }
-    long typical = replicas.nodes()[attempts.getFirst().replica].typicalNanos();
-    return Math.clamp(2 * typical, LEAST_HEDGE_NANOS, HEDGE_NANOS);
-  }
-
-  /** A heavy fragment is late by its own work, which a hedge would only repeat. */
-  private boolean isLight() {
-    return request.length <= MOST_LIGHT_BYTES && run.entriesRead() <= MOST_LIGHT_ENTRIES;
-  }
-
-  private boolean hasOthers() {
-    return Long.bitCount(tried | gone)
-        < Math.min(replicas.nodes().length, isOfPart ? MOST_HOLDERS_TRIED : Long.SIZE);
-  }
-
   private void hedge(long now, long patience) {
-    if (patience >= HEDGE_NANOS) {
+    if (patience >= CallPolicy.HEDGE_NANOS) {
       disturbed();
     }
     boolean worthIt =
         chosen < 0
-            || (restarts < MOST_RESTARTS / 2
+            || (restarts < CallPolicy.MOST_RESTARTS / 2
                 && requireNonNull(delivered).isComplete()
-                && replicas.nodes()[chosen].silenceNanos(now) > patience / 2);
-    if (worthIt && hasOthers() && (view.takeHedge() || isUnheard(now))) {
-      askAnother(now);
-    } else if (worthIt
-        && isOfPart
-        && (isUnheard(now) || (chosen < 0 && !replicas.hasAnyToAsk(now)))) {
-      throw new Unserved();
+                && node(chosen).silenceNanos(now) > patience / 2);
+    if (!worthIt) {
+      return;
+    }
+    int other = policy.next(tried, now);
+    if (other >= 0 && (view.takeHedge() || isUnheard(now))) {
+      ask(other, now);
+    } else {
+      policy.cannotHedge(this, now);
     }
   }
 
   /** Replicas that answer other requests are only busy, and asking more would add to that. */
-  private boolean isUnheard(long now) {
+  boolean isUnheard(long now) {
     return awaited().allMatch(node -> node.silenceNanos(now) > OVERDUE_NANOS);
   }
 
-  private Stream<ReplicaSelector.Node> awaited() {
-    return attempts.stream().map(attempt -> replicas.nodes()[attempt.replica]);
+  Stream<ReplicaSelector.Node> awaited() {
+    return attempts.stream().map(attempt -> node(attempt.replica));
   }
 
-  private long leftNanos() {
-    return TimeUnit.MILLISECONDS.toNanos(run.query().deadline().remainingMillis());
+  int awaitedCount() {
+    return attempts.size();
+  }
+
+  /** The node of the latest request that is still awaited. */
+  ReplicaSelector.Node lastAsked() {
+    return node(attempts.getLast().replica);
+  }
+
+  private ReplicaSelector.Node node(int replica) {
+    return policy.nodes().nodes()[replica];
+  }
+
+  int requestBytes() {
+    return request.length;
+  }
+
+  /** Whether a node has given a page. */
+  boolean hasAnswered() {
+    return chosen >= 0;
+  }
+
+  /** For how long the next page has been wanted. */
+  long waitedNanos(long now) {
+    return now - wantedNanos;
+  }
+
+  void waitsFrom(long now) {
+    wantedNanos = now;
+  }
+
+  /** Lets all nodes be asked again. */
+  void forgetTried() {
+    tried = 0;
   }
 
   private Page accept(Attempt winner) {
     abandonAttempts();
     Page page = new Page(winner.reply.resultNow());
-    if (isOfPart && chosen < 0) {
-      run.federation().selector().partAnswers.increment();
-    }
+    policy.answered(this);
     chosen = winner.replica;
     cursor = page.cursor();
     if (delivered == null && page.isLast()) {
@@ -400,9 +345,6 @@ final class ShardCall implements StoreCall {
       run.detoured();
     }
     tried = 1L << chosen;
-    passes = 1;
-    lastFailure = null;
-    newLayout = null;
     if (delivered == null) {
       delivered = new Delivered(fragment, run.federation().scratch(), run.account());
     } else if (winner.opens) {
@@ -439,28 +381,7 @@ final class ShardCall implements StoreCall {
     }
     run.query().deadline().check();
     disturbed();
-    if (isOfPart
-        && (failure.code() == ErrorCode.VERSION_GONE
-            || failure.code() == ErrorCode.MEMORY_LIMIT
-            || restarts >= MOST_RESTARTS)) {
-      // Other holders would do no better. Shards keep older versions, and each has fewer rows.
-      throw new Unserved();
-    }
-    // A replica that is only busy, or lacks the version, says more of the store than one that is
-    // down.
-    if (!isBusy() && (!lacksVersion() || failure.code() == ErrorCode.OVERLOADED)) {
-      lastFailure = failure;
-    }
-    gettingReady |= failure.code() == ErrorCode.NOT_READY;
-    if (failure.code() == ErrorCode.MEMORY_LIMIT) {
-      throw new CutShort(failure.code(), failure.getMessage());
-    }
-    if (!isAboutTheReplica(failure)) {
-      throw failure;
-    }
-    if (restarts >= MOST_RESTARTS) {
-      throw cutShort(failure.getMessage());
-    }
+    policy.failed(this, failure);
   }
 
   private void disturbed() {
@@ -468,93 +389,11 @@ final class ShardCall implements StoreCall {
     run.disturbed();
   }
 
-  private boolean isBusy() {
-    return lastFailure != null && lastFailure.code() == ErrorCode.OVERLOADED;
-  }
-
-  private boolean lacksVersion() {
-    return lastFailure != null && lastFailure.code() == ErrorCode.VERSION_GONE;
-  }
-
-  private void failOver(long now) {
-    if (isOfPart && !(hasOthers() && replicas.hasAnyToAsk(now))) {
-      throw new Unserved();
-    }
-    if (askAnother(now)) {
-      return;
-    }
-    HindsightException failure = requireNonNull(lastFailure);
-    if (isBusy()) {
-      if (run.query().congestion().mayRefuse()) {
-        throw failure;
-      }
-      // Replicas have turned it away for longer than it has left.
-      if (now - wantedNanos > leftNanos()) {
-        throw new Refusal(failure.getMessage());
-      }
-      passes++;
-      lastFailure = null;
-    } else {
-      boolean last = (passes++ >= PASSES && !gettingReady) || isOverdue(now);
-      if (followMove(last)) {
-        passes = 1;
-        lastFailure = null;
-        wantedNanos = Time.nanos();
-      } else if (last) {
-        throw lacksVersion() && chosen < 0
-            ? requireNonNull(lastFailure)
-            : unreachable(failure.getMessage());
-      }
-    }
-    tried = 0;
-    gettingReady = false;
-    Fiber.sleepNanos(Math.min(passes, 10) * PAUSE_BETWEEN_PASSES_NANOS);
-  }
-
-  /**
-   * Turns to the nodes that the shard has now, and says whether any of them is new. A new one that
-   * lacks the query's version says so, and the query may then begin again.
-   *
-   * @param last whether the call would end otherwise, so that the layout is worth waiting for
-   */
-  private boolean followMove(boolean last) {
-    if (newLayout == null) {
-      newLayout = run.federation().layouts().get();
-    }
-    if (!last && !newLayout.isDone()) {
-      return false;
-    }
-    long waitNanos = Math.min(RETRY_NANOS, leftNanos() / 2);
-    Layout layout =
-        Fiber.await(newLayout.completeOnTimeout(Optional.empty(), waitNanos, TimeUnit.NANOSECONDS))
-            .orElse(null);
-    if (layout == null
-        || layout.epoch() <= run.query().catalog().layout().epoch()
-        || shard.id() >= layout.shards().size()) {
-      return false;
-    }
-    Shard now = layout.shard(shard.id());
-    int before = replicas.nodes().length;
-    if (!now.isDropped()) {
-      replicas = view.widened(replicas, now);
-      gone = replicas.goneFrom(now);
-    }
-    if (last && now.retired() && replicas.nodes().length == before) {
-      // Its halves may be on other nodes by now.
-      lastFailure = new HindsightException(ErrorCode.VERSION_GONE, "its shard is gone");
-    }
-    return replicas.nodes().length > before;
-  }
-
   private void heard() {
     if (asking) {
       asking = false;
       run.query().congestion().heardFrom(storeName());
     }
-  }
-
-  private boolean isOverdue(long now) {
-    return now - wantedNanos > RETRY_NANOS;
   }
 
   private CutShort cutShort(String cause) {
@@ -565,7 +404,7 @@ final class ShardCall implements StoreCall {
     return new CutShort(ErrorCode.STORE_UNREACHABLE, describe(run, store, cause));
   }
 
-  private HindsightException unreachable(String cause) {
+  HindsightException unreachable(String cause) {
     return chosen >= 0
         ? cutShort(cause)
         : new HindsightException(ErrorCode.STORE_UNREACHABLE, describe(run, shard.store(), cause));
@@ -582,8 +421,9 @@ final class ShardCall implements StoreCall {
     return run.query().catalog().layout().store(shard.store()).name();
   }
 
-  private boolean askAnother(long now) {
-    int best = replicas.best(tried | gone, now);
+  /** Asks a node that has not been tried, and says whether there was one. */
+  boolean askAnother(long now) {
+    int best = policy.next(tried, now);
     if (best >= 0) {
       ask(best, now);
     }
@@ -591,7 +431,7 @@ final class ShardCall implements StoreCall {
   }
 
   private void ask(int replica, long now) {
-    if (replicas.standsIn(replica, now)) {
+    if (policy.nodes().standsIn(replica, now)) {
       run.disturbed();
     }
     tried |= 1L << replica;
@@ -599,7 +439,7 @@ final class ShardCall implements StoreCall {
   }
 
   private void send(int replica, boolean opens, byte[] message, long now) {
-    ReplicaSelector.Node node = replicas.nodes()[replica];
+    ReplicaSelector.Node node = node(replica);
     sentNanos = now;
     view.sending(node, now);
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
@@ -610,7 +450,8 @@ final class ShardCall implements StoreCall {
         .whenComplete(
             (bytes, failure) -> {
               node.answered(
-                  now, failure == null || isWellDespite(HindsightException.of(failure), replica));
+                  now,
+                  failure == null || policy.isWellDespite(HindsightException.of(failure), replica));
               if (failure == null) {
                 heard();
               }
@@ -623,17 +464,6 @@ final class ShardCall implements StoreCall {
                 reply.completeExceptionally(MemoryAccount.spent());
               }
             });
-  }
-
-  /** What a node says of one part's tables says nothing of its shards, or of other parts. */
-  private boolean isWellDespite(HindsightException failure, int replica) {
-    if (!isOfPart || !isAboutTheReplica(failure)) {
-      return !isAboutTheReplica(failure);
-    }
-    if (failure.code() != ErrorCode.VERSION_GONE && failure.code() != ErrorCode.OVERLOADED) {
-      replicas.lacksTables(replica, Time.nanos());
-    }
-    return failure.code() != ErrorCode.NODE_UNREACHABLE;
   }
 
   private void waitForAny(long nanos) {
@@ -650,11 +480,5 @@ final class ShardCall implements StoreCall {
         timer.cancel(false);
       }
     }
-  }
-
-  /** Whether another replica might do better. */
-  private static boolean isAboutTheReplica(HindsightException failure) {
-    return failure.code() == ErrorCode.OVERLOADED
-        || (failure.code().httpStatus() >= 500 && failure.code() != ErrorCode.DEADLINE);
   }
 }

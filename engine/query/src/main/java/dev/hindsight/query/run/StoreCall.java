@@ -11,7 +11,7 @@ interface StoreCall {
   static StoreCall open(
       QueryRun run, Destination destination, Fragment fragment, byte[] request, long keyTerms) {
     return destination.part() == null
-        ? new ShardCall(run, destination.shards().getFirst(), null, fragment, request, keyTerms)
+        ? ShardCall.onReplicas(run, destination.shards().getFirst(), fragment, request, keyTerms)
         : new PartCall(run, destination, fragment, request, keyTerms);
   }
 
