@@ -43,6 +43,20 @@ final class ClosureOperator implements Operator {
         && memory.listing.run(free, sink);
   }
 
+  /** Only where all rows will be walked from their starts. */
+  @Override
+  public void prefetch(Run run, Batch input) {
+    int[] starts = input.column(plan.start());
+    if (run.asksStores()
+        && starts != null
+        && plan.carried().length == 0
+        && run.existing(this) == null
+        && !JoinTable.anyUnbound(starts, input.size())
+        && input.where(row -> isAimed(input, row)).size() == 0) {
+      step.prefetch(run, input.only(new int[0]).with(plan.from(), starts));
+    }
+  }
+
   private boolean isAimed(Batch input, int row) {
     boolean aimed = input.value(plan.end(), row) != Terms.UNBOUND;
     for (int slot : plan.carried()) {

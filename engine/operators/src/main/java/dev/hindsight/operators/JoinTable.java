@@ -142,7 +142,7 @@ public final class JoinTable {
     return index;
   }
 
-  static boolean anyUnbound(int[] column, int count) {
+  public static boolean anyUnbound(int[] column, int count) {
     for (int row = 0; row < count; row++) {
       if (column[row] == Terms.UNBOUND) {
         return true;

@@ -41,7 +41,7 @@ record ObjectCounts(
     }
     Map<Boolean, List<Plan.Stage>> byLimit =
         stages.stream()
-            .map(stage -> new Plan.Stage(stage.plan(), stage.item(), new int[0], Integer.MAX_VALUE))
+            .map(stage -> new Plan.Stage(stage.plan(), stage.item(), new int[0], Plan.Anchor.NONE))
             .collect(
                 Collectors.partitioningBy(stage -> Bounds.covers(object.slot(), stage.plan())));
     List<Plan.Stage> rest = requireNonNull(byLimit.get(false));

@@ -39,6 +39,8 @@ public final class Operators {
       case Plan.Closure closure -> new ClosureOperator(closure);
       case Plan.Reaches reaches -> new ReachesOperator(reaches);
       case Plan.PathCount count -> new PathCountOperator(count);
+      case Plan.Edges(var step, int from, int to, int mostNodes) ->
+          new EdgesOperator(compile(step), from, to, mostNodes);
       case Plan.ForEach(var slot, var parameter, var body) ->
           forEach(slot, parameter, compile(body));
       case Plan.Seeded(var body, var keys, var slots) ->

@@ -10,6 +10,7 @@ final class PipelineOperator implements Operator {
   private final ConjunctionMembers members;
   private final List<Plan.Member> stages;
   private final JoinStep first;
+  private final List<Plan.Anchor> anchors;
 
   /** For each member, the later ones that prefetch from its input. */
   private final long[] followers;
@@ -21,9 +22,12 @@ final class PipelineOperator implements Operator {
             members, IntStream.range(0, members.count).toArray(), new double[members.count]);
     stages = plan.stages().members();
     followers = new long[members.count];
-    for (int at = 0; at < Math.min(members.count, plan.anchors().length); at++) {
-      if (plan.anchors()[at] < at) {
-        followers[plan.anchors()[at]] |= 1L << at;
+    anchors = plan.anchors();
+    for (int at = 0; at < Math.min(members.count, anchors.size()); at++) {
+      for (int earlier : new int[] {anchors.get(at).likely(), anchors.get(at).earliest()}) {
+        if (earlier < at) {
+          followers[earlier] |= 1L << at;
+        }
       }
     }
   }
@@ -42,12 +46,15 @@ final class PipelineOperator implements Operator {
   @Override
   public void prefetch(Run run, Batch input) {
     members.operators[0].prefetch(run, input);
-    prefetch(run, followers[0], input);
+    prefetch(run, 0, followers[0], input);
   }
 
-  private void prefetch(Run run, long some, Batch rows) {
+  private void prefetch(Run run, int at, long some, Batch rows) {
     for (long rest = some; rest != 0; rest &= rest - 1) {
-      members.operators[Long.numberOfTrailingZeros(rest)].prefetch(run, rows);
+      int later = Long.numberOfTrailingZeros(rest);
+      if (anchors.get(later).isAt(at, run, rows)) {
+        members.operators[later].prefetch(run, rows);
+      }
     }
   }
 
@@ -58,7 +65,7 @@ final class PipelineOperator implements Operator {
 
     @Override
     void approaching(JoinStep step, Batch rows) {
-      prefetch(run, followers[step.member()] & ~step.placed(), rows);
+      prefetch(run, step.member(), followers[step.member()] & ~step.placed(), rows);
     }
 
     @Override

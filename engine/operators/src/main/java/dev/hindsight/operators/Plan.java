@@ -90,7 +90,7 @@ public sealed interface Plan {
    * @param anchors for each, as in a {@link Stage}
    * @param pinned those that must be given their rows whole, a bit each
    */
-  record Pipeline(Conjunction stages, int[] anchors, long pinned) implements Plan {
+  record Pipeline(Conjunction stages, List<Anchor> anchors, long pinned) implements Plan {
     /** The order that suits merging best, or null if there is nothing to merge. */
     public int @Nullable [] order() {
       return JoinStep.factoredOrder(new ConjunctionMembers(stages, false, pinned));
@@ -186,6 +186,13 @@ public sealed interface Plan {
    * @param countSlot where the rows have their counts
    */
   record PathCount(Closure path, boolean bindsEnd, int countSlot) implements Plan {}
+
+  /**
+   * Gives the edges that a step finds from some starts, and then level by level from their ends,
+   * until it has met so many nodes. Each node that it then leaves unexpanded comes in {@code from},
+   * with {@code to} unbound. It reads only the input's {@code from}, and needs level 3.
+   */
+  record Edges(Plan step, int from, int to, int mostNodes) implements Plan {}
 
   /** Runs a plan afresh for each value of a slot, with that value as a parameter. */
   record ForEach(int slot, int parameter, Plan body) implements Plan {}
@@ -299,14 +306,30 @@ public sealed interface Plan {
    *
    * @param item the counter of its rows, or {@link #UNCOUNTED}
    * @param dead slots that nothing reads after it
-   * @param anchor the stage whose input is a good guess of its own, for prefetching; itself if none
    */
-  record Stage(Plan plan, int item, int[] dead, int anchor) {
+  record Stage(Plan plan, int item, int[] dead, Anchor anchor) {
     public static final int UNCOUNTED = -1;
 
     /** A stage that is neither counted nor prefetched. */
     public static Stage uncounted(Plan plan, int... dead) {
-      return new Stage(plan, UNCOUNTED, dead, Integer.MAX_VALUE);
+      return new Stage(plan, UNCOUNTED, dead, Anchor.NONE);
+    }
+  }
+
+  /**
+   * The earlier stages from whose input a stage may prefetch.
+   *
+   * @param likely one whose input is a good guess of its own
+   * @param earliest the first whose input has its keys. That will do if the rows prove few.
+   * @param costPerRow the keys and matches that each of those rows is expected to cost
+   */
+  record Anchor(int likely, int earliest, double costPerRow) {
+    public static final Anchor NONE = new Anchor(Integer.MAX_VALUE, Integer.MAX_VALUE, 0);
+
+    /** Whether to prefetch from the input of an earlier stage. */
+    boolean isAt(int stage, Run run, Batch input) {
+      return stage == likely
+          || (stage == earliest && input.size() * costPerRow <= run.wasteForARound());
     }
   }
 }

@@ -67,6 +67,8 @@ public final class PlanCodec {
       case Plan.Reaches(var path, var goal) -> write(write(out.number(26), path), goal);
       case Plan.PathCount(var path, var bindsEnd, var countSlot) ->
           write(out.number(33), path).bool(bindsEnd).number(countSlot);
+      case Plan.Edges(var step, int from, int to, int mostNodes) ->
+          write(out.number(47), step).number(from).number(to).number(mostNodes);
       case Plan.ForEach(var slot, var parameter, var body) ->
           write(out.number(11).number(slot).number(parameter), body);
       case Plan.Pipeline(var stages, _, long pinned) ->
@@ -136,7 +138,7 @@ public final class PlanCodec {
               in.list(
                   _ ->
                       new Plan.Stage(
-                          child.get(), (int) in.signed(), in.ints(), Integer.MAX_VALUE)));
+                          child.get(), (int) in.signed(), in.ints(), Plan.Anchor.NONE)));
       case 2 -> new Plan.Filter(AlgebraCodec.readExpression(in));
       case 30 ->
           new Plan.Membership(
@@ -152,6 +154,7 @@ public final class PlanCodec {
       case 25 -> closure(in, child, true);
       case 26 -> new Plan.Reaches(transitive(child.get()), child.get());
       case 33 -> new Plan.PathCount(transitive(child.get()), in.bool(), in.natural());
+      case 47 -> new Plan.Edges(child.get(), in.natural(), in.natural(), in.natural());
       case 11 -> new Plan.ForEach(in.natural(), in.below(MAX_PARAMETERS), child.get());
       case 12 -> new Plan.Group(child.get(), in.ints(), in.list(AlgebraCodec::readAggregate));
       case 13 ->
@@ -189,7 +192,7 @@ public final class PlanCodec {
 
       case 19 -> conjunction(null, child, in);
       case 22 -> conjunction(merging(in), child, in);
-      case 23 -> new Plan.Pipeline(stages(child.get()), new int[0], in.number());
+      case 23 -> new Plan.Pipeline(stages(child.get()), List.of(), in.number());
       case 24 -> countedGroup(in.natural(), child.get(), in);
 
       default -> throw Decoder.malformed("unknown kind of plan");

@@ -136,6 +136,11 @@ public abstract class Run extends RunMemory {
     return false;
   }
 
+  /** How many keys and matches it may ask stores for in vain, to save a round. */
+  protected long wasteForARound() {
+    return 0;
+  }
+
   /**
    * Drops all that operators remember but what is {@link Lasting}, and the memory reserved for it.
    */

@@ -2,6 +2,7 @@ package dev.hindsight.operators;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.wire.DeepStacks;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,7 +35,10 @@ final class SequenceOperator implements Operator {
         followers,
         at ->
             IntStream.range(at + 1, list.size())
-                .filter(later -> list.get(later).anchor() == at)
+                .filter(
+                    later ->
+                        list.get(later).anchor().likely() == at
+                            || list.get(later).anchor().earliest() == at)
                 .toArray());
     for (int at = 0, steps = 0; at < stages.length; at++) {
       if (steps >= DeepStacks.STEPS_PER_PIECE) {
@@ -53,8 +57,23 @@ final class SequenceOperator implements Operator {
   @Override
   public void prefetch(Run run, Batch input) {
     if (stages.length > 0) {
-      operators[0].prefetch(run, input);
+      prefetchFrom(0, run, input);
       prefetchFollowers(0, run, input);
+    }
+  }
+
+  /** It looks past the stages that only copy a value, as those before a path do. */
+  private void prefetchFrom(int at, Run run, Batch input) {
+    if (run.asksStores() && at + 1 < stages.length && stages[at].plan() instanceof Plan.Bind(_, Operand _)) {
+      operators[at].run(
+          run,
+          input,
+          rows -> {
+            prefetchFrom(at + 1, run, rows.without(stages[at].dead()));
+            return true;
+          });
+    } else {
+      operators[at].prefetch(run, input);
     }
   }
 
@@ -124,7 +143,9 @@ final class SequenceOperator implements Operator {
 
   private void prefetchFollowers(int at, Run run, Batch input) {
     for (int later : followers[at]) {
-      operators[later].prefetch(run, input);
+      if (stages[later].anchor().isAt(at, run, input)) {
+        operators[later].prefetch(run, input);
+      }
     }
   }
 }

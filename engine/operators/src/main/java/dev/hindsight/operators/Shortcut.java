@@ -64,6 +64,9 @@ public enum Shortcut {
   /** The pairs that a path connects were counted without being listed. */
   COUNTED_PATH,
 
+  /** A store sent several levels of a path's edges at once. */
+  PATH_READ_AHEAD,
+
   /** A known value went to a pattern through the BIND that renames its variable. */
   RENAMED_VALUE,
 

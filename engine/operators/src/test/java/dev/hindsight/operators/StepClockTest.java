@@ -18,7 +18,7 @@ class StepClockTest extends OnSmallShard {
           nowNanos += nanos;
           return wanted;
         };
-    return new Plan.Stage(new Plan.External(slow), item, slots(), Integer.MAX_VALUE);
+    return new Plan.Stage(new Plan.External(slow), item, slots(), Plan.Anchor.NONE);
   }
 
   @Test

@@ -8,7 +8,9 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.Shortcut;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one item of a block, for the place where the builder is: the gateway, or a store. */
@@ -20,6 +22,9 @@ final class ItemPlans {
   /** How many EXISTS patterns enclose what is being built. */
   private int enclosingExists;
 
+  /** The two ends of the step of each repeated path so far. */
+  private final Set<Slots> stepEnds = new HashSet<>();
+
   ItemPlans(PlanBuilder builder, SubqueryPlans subqueries, Leaves leaves) {
     this.builder = builder;
     this.subqueries = subqueries;
@@ -28,6 +33,10 @@ final class ItemPlans {
 
   boolean isInExists() {
     return enclosingExists > 0;
+  }
+
+  boolean isWalkedBetween(Slots ends) {
+    return stepEnds.contains(ends);
   }
 
   Plan plan(Item item, Choices.Method method, Bound bound, RowDemand demand) {
@@ -43,8 +52,12 @@ final class ItemPlans {
             demand.distinct()
                 && !demand.live().meets(item.variables().possible().minus(bound.certain())));
       }
-      case Operation.Walk walk ->
-          builder.planned().ofStep(item, new WalkPlans(builder).plan(walk, method, bound, demand));
+      case Operation.Walk walk -> {
+        if (walk.closure().transitive()) {
+          stepEnds.add(Slots.NONE.with(walk.closure().from()).with(walk.closure().to()));
+        }
+        yield builder.planned().ofStep(item, new WalkPlans(builder).plan(walk, method, bound, demand));
+      }
       case Operation.Test(var condition) -> new Plan.Filter(builder.noted(condition));
       case Operation.Assign(int slot, var value) -> {
         builder.noted(value);

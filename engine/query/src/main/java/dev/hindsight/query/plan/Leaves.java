@@ -80,6 +80,13 @@ public interface Leaves {
   Operator remote(Dispatch dispatch);
 
   /**
+   * The same for a pattern whose one output will come back as its one key.
+   *
+   * @param mostNodes about how many of those a store may answer for unasked
+   */
+  Operator step(Dispatch dispatch, int mostNodes);
+
+  /**
    * Runs a star for the subjects that some stores may share, or for all the others.
    *
    * @param key the subject if the input binds it. Otherwise the body's stores pick their subjects.

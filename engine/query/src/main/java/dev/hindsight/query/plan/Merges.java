@@ -169,7 +169,7 @@ final class Merges {
             demand.distinct(),
             0,
             of(block, List.of(), demand)),
-        stages.stream().mapToInt(Plan.Stage::anchor).toArray(),
+        stages.stream().map(Plan.Stage::anchor).toList(),
         pinned);
   }
 }

@@ -87,24 +87,28 @@ record Part(
     return parts;
   }
 
-  /** The earliest stage whose input already has this one's keys, and not many more of them. */
-  static int anchor(Block block, List<Part> parts, int at) {
+  /** The earlier stages whose input already has this one's keys. */
+  static Plan.Anchor anchor(Block block, List<Part> parts, int at) {
     Part part = parts.get(at);
-    Item item = block.items().get(part.moves.getFirst().position());
-    double rows = part.moves.getFirst().rows();
-    if (item.isEager() || rows < 0.3) {
-      return at;
+    Choices.Move move = part.moves.getFirst();
+    Item item = block.item(move);
+    if (item.isEager()) {
+      return Plan.Anchor.NONE;
     }
-    Slots keys = Optimizer.keys(item, part.moves.getFirst().method(), part.before.possible());
-    double perRow = 1 + part.moves.getFirst().fanOut();
-    for (int earlier = 0; earlier < at; earlier++) {
-      if (parts.get(earlier).before.certain().containsAll(keys)
-          && (parts.get(earlier).moves.getFirst().rows() - rows) * perRow
-              <= WASTE_FOR_A_ROUND + rows / 2) {
-        return earlier;
+    Slots keys = Optimizer.keys(item, move.method(), part.before.possible());
+    double perRow = 1 + move.fanOut();
+    int likely = at;
+    int earliest = at;
+    for (int earlier = at - 1; earlier >= 0; earlier--) {
+      if (parts.get(earlier).before.certain().containsAll(keys)) {
+        earliest = earlier;
+        double surplus = parts.get(earlier).moves.getFirst().rows() - move.rows();
+        if (move.rows() >= 0.3 && surplus * perRow <= WASTE_FOR_A_ROUND + move.rows() / 2) {
+          likely = earlier;
+        }
       }
     }
-    return at;
+    return new Plan.Anchor(likely, earliest, perRow);
   }
 
   /** The stages of its fragment. */

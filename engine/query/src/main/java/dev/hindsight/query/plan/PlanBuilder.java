@@ -277,7 +277,7 @@ public final class PlanBuilder {
               mentioned.minus(wanted.live()).toArray(),
               shipped == null && mode == Mode.FRAGMENTS && !sources.isLocal(item.id())
                   ? Part.anchor(block, parts, at)
-                  : at);
+                  : Plan.Anchor.NONE);
       wanted = wanted.before(mentioned);
     }
     return merging == null
@@ -320,7 +320,7 @@ public final class PlanBuilder {
   /** Has a plan that stands for an item counted for a reader. Its rows would mislead history. */
   Plan counted(Item item, Plan plan) {
     int counter = unplanned(() -> counter(item));
-    return new Plan.Sequence(List.of(new Plan.Stage(plan, counter, new int[0], Integer.MAX_VALUE)));
+    return new Plan.Sequence(List.of(new Plan.Stage(plan, counter, new int[0], Plan.Anchor.NONE)));
   }
 
   private boolean isUncounted() {
@@ -486,6 +486,14 @@ public final class PlanBuilder {
 
   void expect(Algebra modifier, Block body, long rows) {
     expectedBytes = Math.max(expectedBytes, ShardMemory.bytes(modifier, body, rows, sources));
+  }
+
+  /** Whether a fragment is a lone pattern that leads from one node of a repeated path to the next. */
+  boolean isStepOfWalk(Fragment fragment) {
+    return fragment.plan() instanceof Plan.Match
+        && fragment.keys().length == 1
+        && fragment.outputs().length == 1
+        && items.isWalkedBetween(Slots.NONE.with(fragment.keys()[0]).with(fragment.outputs()[0]));
   }
 
   Merges merges() {

@@ -21,6 +21,9 @@ record RemotePlans(
   /** In blind rows. Fewer rows are just checked, if that was planned. */
   private static final double LEAST_ROWS_FOR_LISTS = 10;
 
+  /** In blind rows. */
+  private static final int NODES_READ_AHEAD = 16;
+
   /** Unless {@code mayHideKeys}, the gateway must see each key that is read, and its rows. */
   Plan plan(boolean mayHideKeys, @Nullable Reduction reduction) {
     Choices.Method method = part.moves().getFirst().method();
@@ -39,7 +42,8 @@ record RemotePlans(
             : null;
     Leaves.Dispatch dispatch =
         builder.dispatch(block, part, method, site, demand, reduction, pages, false);
-    Plan sent = new Plan.External(leaves.remote(dispatch));
+    boolean isStep = builder.mayShipThirdLevel() && builder.isStepOfWalk(dispatch.fragment());
+    Plan sent = new Plan.External(isStep ? leaves.step(dispatch, NODES_READ_AHEAD * choices.blindRows()) : leaves.remote(dispatch));
     if (reduction != null && overlaps) {
       return new Plan.Distinct(sent, dispatch.fragment().outputs());
     }

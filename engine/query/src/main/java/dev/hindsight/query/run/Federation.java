@@ -25,4 +25,13 @@ record Federation(
     Supplier<CompletableFuture<Optional<Layout>>> layouts,
     KeyFilters filters,
     MemoryAccount memory,
-    Path scratch) {}
+    Path scratch) {
+  /** About what an entry costs once it has been sent, and asked about in the next step. */
+  static final double ENTRY_MICROS = 1.5;
+
+  /** The index entries that delay a query by as much as one round trip to the stores. */
+  long entriesPerRound() {
+    long nanos = Math.max(limits.leastRoundNanos(), selector.view().roundTripNanos());
+    return (long) (nanos / (1000 * ENTRY_MICROS));
+  }
+}

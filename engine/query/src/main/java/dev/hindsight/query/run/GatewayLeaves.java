@@ -61,6 +61,11 @@ final class GatewayLeaves implements Leaves {
   }
 
   @Override
+  public Operator step(Dispatch dispatch, int mostNodes) {
+    return new StepOperator(catalog, remote(dispatch), mostNodes);
+  }
+
+  @Override
   public Operator starBranch(long stores, @Nullable Operand key, boolean shared, Operator body) {
     return new StarBranch(stores, key, shared, body);
   }

@@ -40,14 +40,7 @@ final class PartCall implements StoreCall {
     this.fragment = fragment;
     this.request = request;
     shards = to.shards();
-    onTables =
-        new ShardCall(
-            run,
-            shards.getFirst(),
-            new HolderPolicy(run, requireNonNull(to.part()).holders()),
-            fragment,
-            request,
-            keyTerms);
+    onTables = ShardCall.onHolders(run, to, fragment, request, keyTerms);
   }
 
   @Override
@@ -86,8 +79,7 @@ final class PartCall implements StoreCall {
     if (delivered != null && shards.size() > 1) {
       delivered.expectSeveral();
     }
-    run.avoidTablesOf(store());
-    run.passedOverTables(false);
+    run.lostTablesOf(store());
     try {
       askShards();
     } finally {

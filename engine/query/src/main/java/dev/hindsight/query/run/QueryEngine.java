@@ -51,6 +51,7 @@ public final class QueryEngine {
    * @param totalBytes the memory that all queries may hold together
    * @param keepAliveNanos how often a long result reminds the shards whose turn has not come
    * @param spillBytes the memory past which a query sorts, groups and removes repeats on disk
+   * @param leastRoundNanos what a round trip is taken to cost, unless the network shows more
    */
   public record Limits(
       int batchRows,
@@ -58,7 +59,13 @@ public final class QueryEngine {
       long queryBytes,
       long totalBytes,
       long keepAliveNanos,
-      long spillBytes) {
+      long spillBytes,
+      long leastRoundNanos) {
+    public Limits(
+        int batchRows, int pageRows, long queryBytes, long totalBytes, long keepAliveNanos, long spillBytes) {
+      this(batchRows, pageRows, queryBytes, totalBytes, keepAliveNanos, spillBytes, 0);
+    }
+
     public Limits(
         int batchRows, int pageRows, long queryBytes, long totalBytes, long keepAliveNanos) {
       this(batchRows, pageRows, queryBytes, totalBytes, keepAliveNanos, queryBytes / 2);
@@ -116,6 +123,10 @@ public final class QueryEngine {
             new KeyFilters(network),
             MemoryAccount.PROCESS.share(limits.totalBytes()),
             scratch);
+  }
+
+  long entriesPerRound() {
+    return federation.entriesPerRound();
   }
 
   /** The key filters that history has called for. They stay unused until they hear of commits. */

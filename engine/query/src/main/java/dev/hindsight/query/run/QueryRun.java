@@ -55,6 +55,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   /** More would wait at a replica for so long that it seemed dead. */
   private static final int MOST_ASKED_AHEAD = 1024;
 
+  /** A round costs this much work, however quick the network is. */
+  private static final int LEAST_WASTE_FOR_A_ROUND = (int) (Work.ROUND_MICROS / Federation.ENTRY_MICROS);
+
   /** Work that a stall made it do twice is not the plan's fault, and must not blow its budget. */
   private static final double DETOUR_ALLOWANCE = 2;
 
@@ -230,6 +233,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   @Override
+  protected long wasteForARound() {
+    return Math.max(LEAST_WASTE_FOR_A_ROUND, federation.entriesPerRound());
+  }
+
+  @Override
   protected void breathe() {
     checkLimits();
     sendRound();
@@ -359,8 +367,10 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     return federation.selector().view().parts().destinations(this, targets);
   }
 
-  void avoidTablesOf(int store) {
+  /** Notes that a store's tables have failed it, so that it asks the shards from now on. */
+  void lostTablesOf(int store) {
     avoidedTables |= 1L << store;
+    passedOverTables(false);
   }
 
   boolean avoidsTablesOf(int store) {

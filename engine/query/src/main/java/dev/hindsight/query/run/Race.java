@@ -1,5 +1,7 @@
 package dev.hindsight.query.run;
 
+import static dev.hindsight.query.run.Federation.ENTRY_MICROS;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
@@ -27,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  * and again each time that the rows have grown fourfold.
  */
 final class Race implements ListWatch {
-  /** About what an entry costs once it has been sent, and asked about in the next step. */
-  private static final double ENTRY_MICROS = 1.5;
+  /** On a slow network, a list is not avoided if reading it takes less than these rounds would. */
+  private static final int ROUNDS_OF_A_GUESS = 2;
+
+  private static final int ROUNDS_OF_SCOUTS = 8;
 
   /** A detour may take this much work, and that of its longest list for each of its steps. */
   private static final double PLAIN_MICROS = 3_000;
@@ -93,7 +97,9 @@ final class Race implements ListWatch {
 
   @Override
   public long shortList() {
-    return detours == null ? Detours.shortList(plan.choices()) : detours.shortList();
+    return Math.max(
+        detours == null ? Detours.shortList(plan.choices()) : detours.shortList(),
+        ROUNDS_OF_A_GUESS * engine.entriesPerRound());
   }
 
   @Override
@@ -160,11 +166,11 @@ final class Race implements ListWatch {
 
   /** The entries that the run may read in all before scouts are sent. */
   private long unscouted(Detours ways) {
-    return Math.max(foreseen, ways.unscouted());
+    return Math.max(Math.max(foreseen, ways.unscouted()), ROUNDS_OF_SCOUTS * engine.entriesPerRound());
   }
 
   private long unguessed(Detours ways, Lookup lookup) {
-    return Math.max(accepted, ways.harmless(lookup));
+    return Math.max(Math.max(accepted, ways.harmless(lookup)), ROUNDS_OF_A_GUESS * engine.entriesPerRound());
   }
 
   /** Its scouts hold the run's ids, so it is kept with what the run drops when it forgets those. */

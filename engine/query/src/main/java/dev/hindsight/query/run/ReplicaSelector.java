@@ -75,6 +75,12 @@ final class ReplicaSelector {
 
   private static final double HEDGE_BURST = 200;
 
+  private static final int CALLS_PER_ESTIMATE = 1024;
+  private static final int ANSWERS_TO_JUDGE = 32;
+
+  /** Work that saves a longer one would cost other queries too much. */
+  private static final long MOST_ROUND_TRIP_NANOS = 4_000_000;
+
   /** One loop's view of one node. */
   static final class Node {
     final String name;
@@ -92,6 +98,7 @@ final class ReplicaSelector {
     private long sampledNanos;
 
     private long quickestNanos = Long.MAX_VALUE;
+    private long answers;
 
     /**
      * Creeps toward the median time of a request, too slowly for a pause to move it. 0 if unknown.
@@ -116,6 +123,7 @@ final class ReplicaSelector {
         failedNanos = heardNanos;
         return;
       }
+      answers++;
       quickestNanos = Math.min(quickestNanos, heardNanos - sentNanos);
       double step = 1 + Math.min(MAX_CREEP, (double) (heardNanos - sampledNanos) / CREEP_NANOS);
       sampledNanos = heardNanos;
@@ -316,6 +324,8 @@ final class ReplicaSelector {
     private final PartRoutes parts = new PartRoutes(this);
     private long epoch = -1;
     private double hedges = HEDGE_BURST;
+    private long calls;
+    private long roundTripNanos;
 
     View(Network network, int preference, LongAdder packets) {
       this.packets = packets;
@@ -330,6 +340,24 @@ final class ReplicaSelector {
     /** Each call earns a share of a hedge. */
     void called() {
       hedges = Math.min(HEDGE_BURST, hedges + HEDGE_SHARE);
+      if (++calls % CALLS_PER_ESTIMATE == 0) {
+        long[] quickest =
+            nodes.values().stream()
+                .filter(node -> node.answers >= ANSWERS_TO_JUDGE)
+                .mapToLong(node -> node.quickestNanos)
+                .sorted()
+                .toArray();
+        roundTripNanos =
+            quickest.length == 0 ? 0 : Math.min(MOST_ROUND_TRIP_NANOS, quickest[(quickest.length - 1) / 2]);
+      }
+    }
+
+    /**
+     * The quickest answer of a middling node, or 0 at first. It depends on the network, and no
+     * pause or load raises it.
+     */
+    long roundTripNanos() {
+      return roundTripNanos;
     }
 
     /** The nodes that serve the part that consists of some shards. */

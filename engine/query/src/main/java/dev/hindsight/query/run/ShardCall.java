@@ -81,7 +81,7 @@ final class ShardCall implements StoreCall {
   private @Nullable Delivered delivered;
 
   /** Notes the call with its run. */
-  ShardCall(
+  private ShardCall(
       QueryRun run,
       Shard shard,
       CallPolicy policy,
@@ -112,6 +112,13 @@ final class ShardCall implements StoreCall {
   static ShardCall onReplicas(
       QueryRun run, Shard shard, Fragment fragment, byte[] request, long keyTerms) {
     return new ShardCall(run, shard, new ReplicaPolicy(run, shard), fragment, request, keyTerms);
+  }
+
+  /** Its {@link #page} throws {@link HolderPolicy.Unserved} if no holder gives one. */
+  static ShardCall onHolders(
+      QueryRun run, Destination to, Fragment fragment, byte[] request, long keyTerms) {
+    CallPolicy policy = new HolderPolicy(run, requireNonNull(to.part()).holders());
+    return new ShardCall(run, to.shards().getFirst(), policy, fragment, request, keyTerms);
   }
 
   /** Sends the first requests of calls that were made together. */

@@ -10,9 +10,12 @@ interface StoreCall {
   /** Notes a call with its run, which sends it with the next round. */
   static StoreCall open(
       QueryRun run, Destination destination, Fragment fragment, byte[] request, long keyTerms) {
-    return destination.part() == null
-        ? ShardCall.onReplicas(run, destination.shards().getFirst(), fragment, request, keyTerms)
-        : new PartCall(run, destination, fragment, request, keyTerms);
+    if (destination.part() == null) {
+      return ShardCall.onReplicas(run, destination.shards().getFirst(), fragment, request, keyTerms);
+    }
+    return destination.mayFallBack()
+        ? new PartCall(run, destination, fragment, request, keyTerms)
+        : ShardCall.onHolders(run, destination, fragment, request, keyTerms);
   }
 
   /** Those that may have matches, all of one store. */
