@@ -17,6 +17,9 @@ sealed interface CallPolicy permits ReplicaPolicy, HolderPolicy {
   /** The index of the next node to ask, besides those in a mask, or -1. */
   int next(long tried, long now);
 
+  /** The share of such calls that may ask a further node in vain. */
+  double hedgeShare();
+
   /** For how long a light query waits before it asks a further node. */
   long patienceNanos(ShardCall call);
 

@@ -14,6 +14,9 @@ record HolderPolicy(QueryRun run, ReplicaSelector.Holders nodes) implements Call
    */
   private static final long LEAST_HEDGE_NANOS = 6_000_000;
 
+  /** Placement leaves holders far more room than this. */
+  private static final double HEDGE_SHARE = 0.15;
+
   private static final int MOST_LIGHT_BYTES = 4096;
   private static final int MOST_LIGHT_ENTRIES = 10_000;
   private static final int MOST_HOLDERS_TRIED = 3;
@@ -31,8 +34,13 @@ record HolderPolicy(QueryRun run, ReplicaSelector.Holders nodes) implements Call
   }
 
   @Override
+  public double hedgeShare() {
+    return HEDGE_SHARE;
+  }
+
+  @Override
   public long patienceNanos(ShardCall call) {
-    if (call.hasAnswered() || call.awaitedCount() != 1 || !isLight(call)) {
+    if (call.hasAnswered() || !isLight(call)) {
       return HEDGE_NANOS;
     }
     return Math.clamp(2 * call.lastAsked().typicalNanos(), LEAST_HEDGE_NANOS, HEDGE_NANOS);

@@ -55,6 +55,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   /** More would wait at a replica for so long that it seemed dead. */
   private static final int MOST_ASKED_AHEAD = 1024;
 
+  private static final int MOST_HEDGED_TOGETHER = 32;
+
   /** A round costs this much work, however quick the network is. */
   private static final int LEAST_WASTE_FOR_A_ROUND = (int) (Work.ROUND_MICROS / Federation.ENTRY_MICROS);
 
@@ -264,6 +266,15 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     if (!unsent.isEmpty()) {
       ShardCall.start(unsent);
       unsent.clear();
+    }
+  }
+
+  /** One late reply has been hedged, and others that left with it may be as late. */
+  void hedgeLateCalls(long now) {
+    for (StoreCall call : calls.subList(Math.max(0, calls.size() - MOST_HEDGED_TOGETHER), calls.size())) {
+      if (call instanceof ShardCall own) {
+        own.hedgeIfLate(now);
+      }
     }
   }
 

@@ -23,6 +23,7 @@ final class ReplicaPolicy implements CallPolicy {
   /** Once a page has been wanted for this long, replicas that have failed are not asked again. */
   private static final long RETRY_NANOS = 4_000_000_000L;
 
+  private static final double HEDGE_SHARE = 0.05;
   private static final int WAITED_PER_LEFT = 7;
 
   /**
@@ -63,6 +64,11 @@ final class ReplicaPolicy implements CallPolicy {
   @Override
   public int next(long tried, long now) {
     return replicas.best(tried | gone, now);
+  }
+
+  @Override
+  public double hedgeShare() {
+    return HEDGE_SHARE;
   }
 
   @Override

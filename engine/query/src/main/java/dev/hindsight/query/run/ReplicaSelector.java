@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * mirror is used only when no replica at home is well, and then only as fast as it answers.
  *
  * <p>The holders of a part may be many, and are there to share its load. So a loop takes the
- * nearest in turn.
+ * nearest in turn, but gives a holder's turn to another that has lately been clearly quicker.
  */
 final class ReplicaSelector {
   private static final long SILENT_NANOS = 8_000_000;
@@ -70,9 +71,17 @@ final class ReplicaSelector {
   /** A holder that has been silent for so long is not just busy. */
   static final long OVERDUE_NANOS = 400_000_000;
 
-  /** Each request earns this share of a hedge, up to a burst. */
-  private static final double HEDGE_SHARE = 0.05;
+  /** A node's recent time is the mean of about so many answers, each cut to a most. */
+  private static final int RECENT_ANSWERS = 16;
 
+  private static final long MOST_RECENT_NANOS = 50_000_000;
+
+  /** After this long with no answer it counts half, so that a node which was slow is tried again. */
+  private static final double RECENT_HALF_NANOS = 4e9;
+
+  private static final double CLEARLY_SLOWER = 1.3;
+
+  /** The most hedges that calls can earn in advance. */
   private static final double HEDGE_BURST = 200;
 
   private static final int CALLS_PER_ESTIMATE = 1024;
@@ -105,6 +114,9 @@ final class ReplicaSelector {
      */
     private double typicalNanos;
 
+    /** Unlike the typical time, this shows a machine that stalls now and then. */
+    private double recentNanos;
+
     Node(String name, boolean isSelf) {
       this.isSelf = isSelf;
       this.name = name;
@@ -124,6 +136,8 @@ final class ReplicaSelector {
         return;
       }
       answers++;
+      long took = Math.min(MOST_RECENT_NANOS, heardNanos - sentNanos);
+      recentNanos += (took - recentNanos) / Math.min(answers, RECENT_ANSWERS);
       quickestNanos = Math.min(quickestNanos, heardNanos - sentNanos);
       double step = 1 + Math.min(MAX_CREEP, (double) (heardNanos - sampledNanos) / CREEP_NANOS);
       sampledNanos = heardNanos;
@@ -133,6 +147,14 @@ final class ReplicaSelector {
               : (double) (heardNanos - sentNanos) > typicalNanos
                   ? typicalNanos * step
                   : typicalNanos / step;
+    }
+
+    boolean isClearlySlowerThan(Node other, long now) {
+      return recentNanos(now) > CLEARLY_SLOWER * other.recentNanos(now);
+    }
+
+    private double recentNanos(long now) {
+      return answers == 0 ? 0 : recentNanos / (1 + (now - sampledNanos) / RECENT_HALF_NANOS);
     }
 
     /** About the median time of its requests, or 0. */
@@ -257,7 +279,7 @@ final class ReplicaSelector {
       }
       int best = -1;
       long lowest = Long.MAX_VALUE;
-      int first = takeTurns ? Math.floorMod(requests, near) : 0;
+      int first = takeTurns ? inTurn(excluded, now) : 0;
       for (int place = 0; place < nodes.length && lowest > LOYALTY; place++) {
         int i = place < near ? (first + place) % near : place;
         long penalty =
@@ -274,6 +296,18 @@ final class ReplicaSelector {
       return best;
     }
 
+    /** Of the near one whose turn it is and one at random, the former unless it is slower. */
+    private int inTurn(long excluded, long now) {
+      int own = Math.floorMod(requests, near);
+      for (int left = near; left > 1 && (excluded >>> own & 1) != 0; left--) {
+        own = (own + 1) % near;
+      }
+      int other = ThreadLocalRandom.current().nextInt(near);
+      return (excluded >>> other & 1) == 0 && nodes[own].isClearlySlowerThan(nodes[other], now)
+          ? other
+          : own;
+    }
+
     /**
      * The mask of the replicas at home that are well, and not much farther, busier or slower than
      * the one that was just chosen. A probe has no equal.
@@ -284,7 +318,8 @@ final class ReplicaSelector {
         long most = Math.min(penalty(best, now), SLOW_PENALTY - 1) + LOYALTY;
         double farthest = nodes[best].quickestNanos + PACKET_NANOS;
         for (int i = 0; i < near; i++) {
-          boolean good = penalty(i, now) <= most && nodes[i].quickestNanos <= farthest;
+          boolean good = penalty(i, now) <= most && nodes[i].quickestNanos <= farthest
+   && !(takeTurns && nodes[i].isClearlySlowerThan(nodes[best], now));
           mask |= good && (slow >>> i & 1) == 0 ? 1L << i : 0;
         }
       }
@@ -337,9 +372,9 @@ final class ReplicaSelector {
       return parts;
     }
 
-    /** Each call earns a share of a hedge. */
-    void called() {
-      hedges = Math.min(HEDGE_BURST, hedges + HEDGE_SHARE);
+    /** Hears of a call, which earns a share of a hedge. */
+    void called(double hedgeShare) {
+      hedges = Math.min(HEDGE_BURST, hedges + hedgeShare);
       if (++calls % CALLS_PER_ESTIMATE == 0) {
         long[] quickest =
             nodes.values().stream()

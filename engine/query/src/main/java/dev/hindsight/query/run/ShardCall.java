@@ -95,7 +95,7 @@ final class ShardCall implements StoreCall {
     this.request = request;
     arrived = new ArrivedPages(run.account());
     view = run.federation().selector().view();
-    view.called();
+    view.called(policy.hedgeShare());
     // A long query's requests give way at a replica, so their time says nothing of its capacity.
     if (!Fiber.isLong()) {
       if (run.query()
@@ -190,6 +190,7 @@ final class ShardCall implements StoreCall {
       if (now - sentNanos >= patience) {
         sentNanos = now;
         hedge(now, patience);
+        run.hedgeLateCalls(now);
         continue;
       }
       waitForAny(Math.min(patience - (now - sentNanos), mayWait));
@@ -273,7 +274,7 @@ final class ShardCall implements StoreCall {
   }
 
   private void hedge(long now, long patience) {
-    if (patience >= CallPolicy.HEDGE_NANOS) {
+    if (Math.max(patience, waitedNanos(now)) >= CallPolicy.HEDGE_NANOS) {
       disturbed();
     }
     boolean worthIt =
@@ -292,6 +293,19 @@ final class ShardCall implements StoreCall {
     }
   }
 
+  /** For a call that nothing waits for yet. It asks a second node if the first is late. */
+  void hedgeIfLate(long now) {
+    if (!hasAnswered()
+        && attempts.size() == 1
+        && !attempts.getFirst().reply.isDone()
+        && now - sentNanos >= patienceNanos()) {
+      int other = policy.next(tried, now);
+      if (other >= 0 && view.takeHedge()) {
+        ask(other, now);
+      }
+    }
+  }
+
   /** Replicas that answer other requests are only busy, and asking more would add to that. */
   boolean isUnheard(long now) {
     return awaited().allMatch(node -> node.silenceNanos(now) > OVERDUE_NANOS);
@@ -299,10 +313,6 @@ final class ShardCall implements StoreCall {
 
   Stream<ReplicaSelector.Node> awaited() {
     return attempts.stream().map(attempt -> node(attempt.replica));
-  }
-
-  int awaitedCount() {
-    return attempts.size();
   }
 
   /** The node of the latest request that is still awaited. */
