@@ -137,8 +137,7 @@ public final class PlanCodec {
           new Plan.Sequence(
               in.list(
                   _ ->
-                      new Plan.Stage(
-                          child.get(), (int) in.signed(), in.ints(), Plan.Anchor.NONE)));
+                      new Plan.Stage(child.get(), (int) in.signed(), in.ints(), Plan.Anchor.NONE)));
       case 2 -> new Plan.Filter(AlgebraCodec.readExpression(in));
       case 30 ->
           new Plan.Membership(

@@ -64,7 +64,9 @@ final class SequenceOperator implements Operator {
 
   /** It looks past the stages that only copy a value, as those before a path do. */
   private void prefetchFrom(int at, Run run, Batch input) {
-    if (run.asksStores() && at + 1 < stages.length && stages[at].plan() instanceof Plan.Bind(_, Operand _)) {
+    if (run.asksStores()
+        && at + 1 < stages.length
+        && stages[at].plan() instanceof Plan.Bind(_, Operand _)) {
       operators[at].run(
           run,
           input,

@@ -384,7 +384,7 @@ public final class TestFederation implements Network, AutoCloseable {
                 1L << 31,
                 random.nextBoolean() ? 0 : Long.MAX_VALUE,
                 batchRows == 2 ? 0 : batchRows == 3 ? 1000 : 1L << 29,
- batchRows == 7 || batchRows == 8192 ? 2_000_000L * (randomRuns.get() % 2) : 0));
+                batchRows == 7 || batchRows == 8192 ? 2_000_000L * (randomRuns.get() % 2) : 0));
     // Under most sizes, stars travel whole wherever the data allows.
     if (batchRows % 2 == 1 || batchRows == 8192) {
       engine.keyFilters().jumped(query.catalog());

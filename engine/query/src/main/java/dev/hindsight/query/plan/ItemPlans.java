@@ -56,7 +56,9 @@ final class ItemPlans {
         if (walk.closure().transitive()) {
           stepEnds.add(Slots.NONE.with(walk.closure().from()).with(walk.closure().to()));
         }
-        yield builder.planned().ofStep(item, new WalkPlans(builder).plan(walk, method, bound, demand));
+        yield builder
+            .planned()
+            .ofStep(item, new WalkPlans(builder).plan(walk, method, bound, demand));
       }
       case Operation.Test(var condition) -> new Plan.Filter(builder.noted(condition));
       case Operation.Assign(int slot, var value) -> {

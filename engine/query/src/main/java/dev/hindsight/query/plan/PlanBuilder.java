@@ -488,7 +488,9 @@ public final class PlanBuilder {
     expectedBytes = Math.max(expectedBytes, ShardMemory.bytes(modifier, body, rows, sources));
   }
 
-  /** Whether a fragment is a lone pattern that leads from one node of a repeated path to the next. */
+  /**
+   * Whether a fragment is a lone pattern that leads from one node of a repeated path to the next.
+   */
   boolean isStepOfWalk(Fragment fragment) {
     return fragment.plan() instanceof Plan.Match
         && fragment.keys().length == 1

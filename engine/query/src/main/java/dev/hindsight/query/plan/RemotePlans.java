@@ -43,7 +43,11 @@ record RemotePlans(
     Leaves.Dispatch dispatch =
         builder.dispatch(block, part, method, site, demand, reduction, pages, false);
     boolean isStep = builder.mayShipThirdLevel() && builder.isStepOfWalk(dispatch.fragment());
-    Plan sent = new Plan.External(isStep ? leaves.step(dispatch, NODES_READ_AHEAD * choices.blindRows()) : leaves.remote(dispatch));
+    Plan sent =
+        new Plan.External(
+            isStep
+                ? leaves.step(dispatch, NODES_READ_AHEAD * choices.blindRows())
+                : leaves.remote(dispatch));
     if (reduction != null && overlaps) {
       return new Plan.Distinct(sent, dispatch.fragment().outputs());
     }

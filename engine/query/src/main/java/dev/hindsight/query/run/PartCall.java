@@ -1,7 +1,5 @@
 package dev.hindsight.query.run;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.operators.fragment.Delivered;
 import dev.hindsight.operators.fragment.Fragment;

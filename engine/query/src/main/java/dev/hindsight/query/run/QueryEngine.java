@@ -62,7 +62,12 @@ public final class QueryEngine {
       long spillBytes,
       long leastRoundNanos) {
     public Limits(
-        int batchRows, int pageRows, long queryBytes, long totalBytes, long keepAliveNanos, long spillBytes) {
+        int batchRows,
+        int pageRows,
+        long queryBytes,
+        long totalBytes,
+        long keepAliveNanos,
+        long spillBytes) {
       this(batchRows, pageRows, queryBytes, totalBytes, keepAliveNanos, spillBytes, 0);
     }
 

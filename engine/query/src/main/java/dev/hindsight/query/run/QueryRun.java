@@ -58,7 +58,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private static final int MOST_HEDGED_TOGETHER = 32;
 
   /** A round costs this much work, however quick the network is. */
-  private static final int LEAST_WASTE_FOR_A_ROUND = (int) (Work.ROUND_MICROS / Federation.ENTRY_MICROS);
+  private static final int LEAST_WASTE_FOR_A_ROUND =
+      (int) (Work.ROUND_MICROS / Federation.ENTRY_MICROS);
 
   /** Work that a stall made it do twice is not the plan's fault, and must not blow its budget. */
   private static final double DETOUR_ALLOWANCE = 2;
@@ -271,7 +272,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   /** One late reply has been hedged, and others that left with it may be as late. */
   void hedgeLateCalls(long now) {
-    for (StoreCall call : calls.subList(Math.max(0, calls.size() - MOST_HEDGED_TOGETHER), calls.size())) {
+    for (StoreCall call :
+        calls.subList(Math.max(0, calls.size() - MOST_HEDGED_TOGETHER), calls.size())) {
       if (call instanceof ShardCall own) {
         own.hedgeIfLate(now);
       }

@@ -166,11 +166,13 @@ final class Race implements ListWatch {
 
   /** The entries that the run may read in all before scouts are sent. */
   private long unscouted(Detours ways) {
-    return Math.max(Math.max(foreseen, ways.unscouted()), ROUNDS_OF_SCOUTS * engine.entriesPerRound());
+    return Math.max(
+        Math.max(foreseen, ways.unscouted()), ROUNDS_OF_SCOUTS * engine.entriesPerRound());
   }
 
   private long unguessed(Detours ways, Lookup lookup) {
-    return Math.max(Math.max(accepted, ways.harmless(lookup)), ROUNDS_OF_A_GUESS * engine.entriesPerRound());
+    return Math.max(
+        Math.max(accepted, ways.harmless(lookup)), ROUNDS_OF_A_GUESS * engine.entriesPerRound());
   }
 
   /** Its scouts hold the run's ids, so it is kept with what the run drops when it forgets those. */

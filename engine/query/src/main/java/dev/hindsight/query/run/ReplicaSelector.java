@@ -76,7 +76,9 @@ final class ReplicaSelector {
 
   private static final long MOST_RECENT_NANOS = 50_000_000;
 
-  /** After this long with no answer it counts half, so that a node which was slow is tried again. */
+  /**
+   * After this long with no answer it counts half, so that a node which was slow is tried again.
+   */
   private static final double RECENT_HALF_NANOS = 4e9;
 
   private static final double CLEARLY_SLOWER = 1.3;
@@ -318,8 +320,10 @@ final class ReplicaSelector {
         long most = Math.min(penalty(best, now), SLOW_PENALTY - 1) + LOYALTY;
         double farthest = nodes[best].quickestNanos + PACKET_NANOS;
         for (int i = 0; i < near; i++) {
-          boolean good = penalty(i, now) <= most && nodes[i].quickestNanos <= farthest
-   && !(takeTurns && nodes[i].isClearlySlowerThan(nodes[best], now));
+          boolean good =
+              penalty(i, now) <= most
+                  && nodes[i].quickestNanos <= farthest
+                  && !(takeTurns && nodes[i].isClearlySlowerThan(nodes[best], now));
           mask |= good && (slow >>> i & 1) == 0 ? 1L << i : 0;
         }
       }
@@ -383,7 +387,9 @@ final class ReplicaSelector {
                 .sorted()
                 .toArray();
         roundTripNanos =
-            quickest.length == 0 ? 0 : Math.min(MOST_ROUND_TRIP_NANOS, quickest[(quickest.length - 1) / 2]);
+            quickest.length == 0
+                ? 0
+                : Math.min(MOST_ROUND_TRIP_NANOS, quickest[(quickest.length - 1) / 2]);
       }
     }
 

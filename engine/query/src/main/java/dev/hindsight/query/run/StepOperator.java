@@ -1,6 +1,7 @@
 package dev.hindsight.query.run;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Batch;
 import dev.hindsight.operators.JoinTable;
@@ -128,11 +129,14 @@ final class StepOperator implements Operator {
   /** Sends the rows' nodes to be read ahead from, and says whether it could. */
   private boolean ask(QueryRun run, Memory memory, Batch rows) {
     int[] starts = rows.columns(from)[0];
-    if (memory.hasFailed || rows.size() > MOST_STARTS || JoinTable.anyUnbound(starts, rows.size())) {
+    if (memory.hasFailed
+        || rows.size() > MOST_STARTS
+        || JoinTable.anyUnbound(starts, rows.size())) {
       return false;
     }
     starts = Arrays.copyOf(starts, rows.size());
-    List<Destination> all = run.destinations(route(run, new Batch(new int[][] {starts}, starts.length)));
+    List<Destination> all =
+        run.destinations(route(run, new Batch(new int[][] {starts}, starts.length)));
     if (all.size() != 1 || !all.getFirst().hasWholeStore(run.query().catalog().layout())) {
       memory.hasFailed = !all.isEmpty();
       return false;
@@ -200,9 +204,11 @@ final class StepOperator implements Operator {
     }
     boolean[] isOpen = new boolean[met.size()];
     for (int row = 0; row < targets.length; row++) {
-      if (targets[row] == Terms.UNBOUND) {
-        isOpen[met.find(sourceColumn, row)] = true;
+      int node = met.find(sourceColumn, row);
+      if (node < 0) {
+        throw Decoder.malformed("an edge begins at a node that no other leads to");
       }
+      isOpen[node] |= targets[row] == Terms.UNBOUND;
     }
     for (ShardRouter.Target target : route(run, met.rows())) {
       for (int node : target.keys()) {

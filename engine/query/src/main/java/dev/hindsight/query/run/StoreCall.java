@@ -11,7 +11,8 @@ interface StoreCall {
   static StoreCall open(
       QueryRun run, Destination destination, Fragment fragment, byte[] request, long keyTerms) {
     if (destination.part() == null) {
-      return ShardCall.onReplicas(run, destination.shards().getFirst(), fragment, request, keyTerms);
+      return ShardCall.onReplicas(
+          run, destination.shards().getFirst(), fragment, request, keyTerms);
     }
     return destination.mayFallBack()
         ? new PartCall(run, destination, fragment, request, keyTerms)

@@ -44,7 +44,9 @@ class FewRoundsTest {
   }
 
   private static List<Quad> chain(int store, int from, int to) {
-    return IntStream.range(from, to).mapToObj(i -> quad(store, "n" + i, "up", "n" + (i + 1))).toList();
+    return IntStream.range(from, to)
+        .mapToObj(i -> quad(store, "n" + i, "up", "n" + (i + 1)))
+        .toList();
   }
 
   private Outcome run(String text, long roundNanos) {
@@ -52,14 +54,16 @@ class FewRoundsTest {
         new QueryEngine(
             stores,
             Endpoints.NONE,
-            new QueryEngine.Limits(8192, 8192, 1L << 30, 1L << 31, Long.MAX_VALUE, 1L << 29, roundNanos));
+            new QueryEngine.Limits(
+                8192, 8192, 1L << 30, 1L << 31, Long.MAX_VALUE, 1L << 29, roundNanos));
     Query query = stores.onTables(stores.query(Queries.parse(text, null)));
     List<RunStats> stats = new ArrayList<>();
     int rows = stores.select(engine, query, stats).size();
     for (int i = 1; i < RUNS; i++) {
       assertEquals(rows, stores.select(engine, query, stats).size());
     }
-    return new Outcome(rows, stats.stream().mapToLong(it -> it.work().rounds()).min().orElseThrow());
+    return new Outcome(
+        rows, stats.stream().mapToLong(it -> it.work().rounds()).min().orElseThrow());
   }
 
   @Test
@@ -101,8 +105,10 @@ class FewRoundsTest {
   @Test
   void aSlowNetworkAsksForMoreInVainToSaveARound() {
     IntStream.range(0, 200).forEach(i -> stores.insert(0, List.of(quad(0, "hub", "has", "s" + i))));
-    stores.insert(1, IntStream.range(0, 2000).mapToObj(i -> quad(1, "s" + 20 * i, "a", "x" + i)).toList());
-    stores.insert(2, IntStream.range(0, 9000).mapToObj(i -> quad(2, "s" + i, "b", "y" + i)).toList());
+    stores.insert(
+        1, IntStream.range(0, 2000).mapToObj(i -> quad(1, "s" + 20 * i, "a", "x" + i)).toList());
+    stores.insert(
+        2, IntStream.range(0, 9000).mapToObj(i -> quad(2, "s" + i, "b", "y" + i)).toList());
     String text =
         "SELECT * { <urn:x:hub> <urn:x:has> ?s . ?s <urn:x:a> ?x FILTER(STRENDS(STR(?x), '1'))"
             + " OPTIONAL { ?s <urn:x:b> ?y } }";

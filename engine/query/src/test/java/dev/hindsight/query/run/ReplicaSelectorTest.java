@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
-import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.core.Time;
+import dev.hindsight.wire.NettyNetwork;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

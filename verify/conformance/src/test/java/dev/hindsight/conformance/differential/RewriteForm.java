@@ -77,7 +77,11 @@ enum RewriteForm {
       "SELECT ?a (COUNT(*) AS ?n) %from { %cycle %test } GROUP BY ?a"),
 
   PATHS_FROM_MANY(
-      Set.of(Shortcut.MERGED_STARTS, Shortcut.PATH_TO_GOALS, Shortcut.COUNTED_PATH, Shortcut.PATH_READ_AHEAD),
+      Set.of(
+          Shortcut.MERGED_STARTS,
+          Shortcut.PATH_TO_GOALS,
+          Shortcut.COUNTED_PATH,
+          Shortcut.PATH_READ_AHEAD),
       "SELECT (%counting AS ?n) %from { %walks }",
       "SELECT ?a (COUNT(*) AS ?n) %from { ?a %edge ?b . ?b %path ?c } GROUP BY ?a",
       "SELECT ?a ?b (COUNT(*) AS ?n) %from { ?a %edge/%edge/%path ?b } GROUP BY ?a ?b",

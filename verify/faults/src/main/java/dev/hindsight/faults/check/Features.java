@@ -146,6 +146,9 @@ record Features(History history, Verdict verdict) {
     }
     if (setting.routes().contains(Route.STORES)) {
       took(shape, Web.SHORTCUTS_ACROSS_STORES);
+      if (setting.features().contains(Feature.TABLES)) {
+        took(shape, Web.SHORTCUTS_ON_TABLES);
+      }
     }
   }
 

@@ -199,8 +199,12 @@ public final class Workload implements AutoCloseable {
   private Callable<?> analyze(View view) {
     return () -> {
       int gateway = gateways.choose();
+      boolean hasShortcutsInStores =
+          Web.SHORTCUTS_ACROSS_STORES.containsKey(view.shape())
+              || (setting.features().contains(Feature.TABLES)
+                  && Web.SHORTCUTS_ON_TABLES.containsKey(view.shape()));
       return copies.analyze(gateway, view.shape(), requests.query(view), true)
-          && (!Web.SHORTCUTS_ACROSS_STORES.containsKey(view.shape())
+          && (!hasShortcutsInStores
               || copies.analyze(gateway, view.shape(), requests.query(view), false));
     };
   }

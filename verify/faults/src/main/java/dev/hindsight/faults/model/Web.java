@@ -33,6 +33,10 @@ public final class Web {
   public static final Map<Shape, List<String>> SHORTCUTS_ACROSS_STORES =
       Map.of(Shape.CHAIN, List.of(FROM_STORES + "merged keys"));
 
+  /** The same where a node's tables have the whole of the web's store. */
+  public static final Map<Shape, List<String>> SHORTCUTS_ON_TABLES =
+      Map.of(Shape.FED, List.of(FROM_STORES + "path read ahead"));
+
   public static final List<Shape> SHAPES = SHORTCUTS.keySet().stream().sorted().toList();
 
   /** The place of the store that holds it. */
