@@ -1,5 +1,6 @@
 package dev.hindsight.algebra;
 
+import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -15,11 +16,13 @@ public sealed interface Algebra {
   /** The patterns whose solutions it works on, from the left. */
   default List<Algebra> operands() {
     return switch (this) {
-      case Triple _, Closure _, Values _, Table _, Service _ -> List.of();
+      case Triple _, Closure _, PathSearch _, Values _, Table _, Service _ -> List.of();
       case Join it -> it.inputs;
       case Union it -> it.inputs;
       case LeftJoin it -> List.of(it.left, it.right);
       case Minus it -> List.of(it.left, it.right);
+      case Lateral it -> List.of(it.left, it.right);
+      case ForEach it -> List.of(it.input);
       case Filter it -> List.of(it.input);
       case Extend it -> List.of(it.input);
       case Graph it -> List.of(it.input);
@@ -60,6 +63,7 @@ public sealed interface Algebra {
       case Filter(var input, _) -> input.matchesTriple();
       case Extend(var input, _, _) -> input.matchesTriple();
       case LeftJoin(var left, _, _) -> left.matchesTriple();
+      case Lateral(var left, _) -> left.matchesTriple();
       default -> false;
     };
   }
@@ -83,6 +87,38 @@ public sealed interface Algebra {
       boolean reflexive,
       boolean transitive)
       implements Algebra {}
+
+  /**
+   * The paths between two ends that repeat no node, as a row for each edge of each.
+   *
+   * @param edge binds the query's {@code from}, {@code to} and labels; none of its slots is used
+   *     outside it
+   */
+  record PathSearch(Operand source, Operand destination, Algebra edge, PathQuery query)
+      implements Algebra {
+    /** The same search between other ends, or over other edges. */
+    public PathSearch with(Operand newSource, Operand newDestination, Algebra newEdge) {
+      return new PathSearch(newSource, newDestination, newEdge, query);
+    }
+
+    /** The variables that its solutions may bind. */
+    public IntStream slots() {
+      return IntStream.concat(
+              IntStream.concat(source.slots(), destination.slots()),
+              query.outputs().stream().mapToInt(PathQuery.Output::slot))
+          .distinct();
+    }
+  }
+
+  /** Each solution of the left, with those that the right has when its values are substituted. */
+  record Lateral(Algebra left, Algebra right) implements Algebra {}
+
+  /**
+   * The solutions of a pattern for each value that the patterns around it give a variable.
+   *
+   * @param parameter what the pattern reads that value from
+   */
+  record ForEach(int slot, Operand.Parameter parameter, Algebra input) implements Algebra {}
 
   /** A join in any order. With no inputs, the one empty solution. */
   record Join(List<Algebra> inputs) implements Algebra {}

@@ -44,7 +44,10 @@ record Tree(Tag tag, long number, byte[] bytes, List<Tree> children) {
     PROJECT,
     DISTINCT,
     WINDOW,
-    TABLE;
+    TABLE,
+    PATH_SEARCH,
+    LATERAL,
+    FOR_EACH;
 
     private static final Tag[] ALL = values();
   }

@@ -49,6 +49,13 @@ final class TreeReader {
               slot(it.child(4)),
               flag(it.child(5)),
               flag(it.child(6)));
+      case PATH_SEARCH ->
+          new Algebra.PathSearch(
+              operand(first), operand(it.child(1)), pattern(it.child(2)), pathQuery(it));
+      case LATERAL -> new Algebra.Lateral(pattern(first), pattern(it.child(1)));
+      case FOR_EACH ->
+          new Algebra.ForEach(
+              slot(first), (Operand.Parameter) operand(it.child(1)), pattern(it.child(2)));
       case JOIN -> new Algebra.Join(each(first, this::pattern));
       case LEFT_JOIN ->
           new Algebra.LeftJoin(
@@ -94,6 +101,26 @@ final class TreeReader {
       case WINDOW -> new Algebra.Window(pattern(first), it.child(1).number(), it.child(2).number());
       default -> throw Decoder.malformed(it.tag() + " is not a pattern");
     };
+  }
+
+  private PathQuery pathQuery(Tree it) {
+    return new PathQuery(
+        PathQuery.Kind.values()[(int) it.child(3).number()],
+        (int) it.child(4).number(),
+        (int) it.child(5).number(),
+        flag(it.child(6)),
+        flag(it.child(7)),
+        flag(it.child(8)),
+        slot(it.child(9)),
+        slot(it.child(10)),
+        each(it.child(11), this::slot),
+        each(
+            it.child(12),
+            output ->
+                new PathQuery.Output(
+                    slot(output.child(0)),
+                    PathQuery.Field.values()[(int) output.child(1).number()],
+                    (int) output.child(2).number())));
   }
 
   Expression value(Tree it) {

@@ -41,6 +41,10 @@ final class TreeWriter {
               slot(it.to()),
               flag(it.reflexive()),
               flag(it.transitive()));
+      case Algebra.PathSearch it -> search(it);
+      case Algebra.Lateral it -> Tree.of(Tag.LATERAL, pattern(it.left()), pattern(it.right()));
+      case Algebra.ForEach it ->
+          Tree.of(Tag.FOR_EACH, slot(it.slot()), value(it.parameter()), pattern(it.input()));
       case Algebra.Join it -> Tree.of(Tag.JOIN, each(Tag.BAG, it.inputs(), TreeWriter::pattern));
       case Algebra.LeftJoin it ->
           Tree.of(
@@ -94,6 +98,37 @@ final class TreeWriter {
               Tree.leaf(Tag.NUMBER, it.offset()),
               Tree.leaf(Tag.NUMBER, it.limit()));
     };
+  }
+
+  private static Tree search(Algebra.PathSearch it) {
+    PathQuery query = it.query();
+    return Tree.of(
+        Tag.PATH_SEARCH,
+        value(it.source()),
+        value(it.destination()),
+        pattern(it.edge()),
+        number(query.kind().ordinal()),
+        number(query.minLength()),
+        number(query.maxLength()),
+        flag(query.bothWays()),
+        flag(query.givenSource()),
+        flag(query.givenDestination()),
+        slot(query.from()),
+        slot(query.to()),
+        slots(Tag.LIST, query.labels()),
+        each(
+            Tag.BAG,
+            query.outputs(),
+            output ->
+                Tree.of(
+                    Tag.LIST,
+                    slot(output.slot()),
+                    number(output.field().ordinal()),
+                    number(output.label()))));
+  }
+
+  private static Tree number(int value) {
+    return Tree.leaf(Tag.NUMBER, value);
   }
 
   private static Tree service(Algebra.Service it) {

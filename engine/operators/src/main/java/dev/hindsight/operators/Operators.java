@@ -1,5 +1,6 @@
 package dev.hindsight.operators;
 
+import dev.hindsight.core.Terms;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Algebra;
@@ -182,7 +183,7 @@ public final class Operators {
     return (run, input, sink) -> {
       for (Batch rows : input.partition(new int[] {slot})) {
         run.spend(EXPRESSION_EFFORT);
-        if (!run.withParameter(
+        if (rows.value(slot, 0) != Terms.UNBOUND && !run.withParameter(
             parameter, run.terms().term(rows.value(slot, 0)), () -> body.run(run, rows, sink))) {
           return false;
         }

@@ -194,7 +194,7 @@ public sealed interface Plan {
    */
   record Edges(Plan step, int from, int to, int mostNodes) implements Plan {}
 
-  /** Runs a plan afresh for each value of a slot, with that value as a parameter. */
+  /** Runs a plan afresh for each value of a slot, as a parameter. Rows with none are dropped. */
   record ForEach(int slot, int parameter, Plan body) implements Plan {}
 
   /**

@@ -137,6 +137,9 @@ record Disjunctions(FilterSeeds seeds) {
     for (int at = 0; at < parts.size() && parts.size() <= MOST_PARTS; at++) {
       Algebra part = parts.get(at);
       if (part instanceof Algebra.Service
+          || part instanceof Algebra.PathSearch
+          || part instanceof Algebra.Lateral
+          || part instanceof Algebra.ForEach
           || part instanceof Algebra.Window
           || part instanceof Algebra.Group
           || !part.expressions().stream().allMatch(Expression::isDeterministic)) {

@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import org.apache.jena.sparql.syntax.ElementLateral;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -85,6 +86,7 @@ final class EarlyValues {
       case ElementPathBlock block -> block.getPattern().forEach(triple -> add(triple, bound));
       case ElementUnion union -> union.getElements().forEach(branch -> join(in(branch), bound));
       case ElementOptional optional -> read(in(optional.getOptionalElement()), bound);
+      case ElementLateral lateral -> read(in(lateral.getLateralElement()), bound);
       case ElementMinus minus -> read(in(minus.getMinusElement()), bound);
       case ElementFilter filter -> read(filter.getExpr(), bound);
       case ElementBind bind -> {

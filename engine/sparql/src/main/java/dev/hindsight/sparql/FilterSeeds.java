@@ -205,6 +205,7 @@ final class FilterSeeds {
           alwaysBinds(input, source, anywhere);
       case Algebra.LeftJoin _,
           Algebra.Minus _,
+          Algebra.Lateral _,
           Algebra.Filter _,
           Algebra.Extend _,
           Algebra.Distinct _,
@@ -222,6 +223,8 @@ final class FilterSeeds {
       case Algebra.LeftJoin it ->
           new Algebra.LeftJoin(
               joinedDeeply(it.left(), variable, values), it.right(), it.conditions());
+      case Algebra.Lateral it ->
+          new Algebra.Lateral(joinedDeeply(it.left(), variable, values), it.right());
       case Algebra.Minus it ->
           new Algebra.Minus(joinedDeeply(it.left(), variable, values), it.right());
       case Algebra.Extend it when it.slot() != variable.slot() ->

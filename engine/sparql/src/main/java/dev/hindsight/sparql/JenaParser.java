@@ -1,5 +1,7 @@
 package dev.hindsight.sparql;
 
+import org.apache.jena.sparql.syntax.ElementLateral;
+import org.apache.jena.sparql.syntax.ElementOptional;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -178,6 +180,8 @@ final class JenaParser extends SPARQLParser11 {
             new WrittenService(service, tokens().services.pop(), base, this::constant);
         tokens().charge(written.length());
         group.getElements().set(at, written);
+      } else if (group.get(at) instanceof ElementOptional optional && tokens().laterals.pop()) {
+        group.getElements().set(at, new ElementLateral(optional.getOptionalElement()));
       }
     }
   }

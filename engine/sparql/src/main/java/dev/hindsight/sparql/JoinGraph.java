@@ -24,6 +24,7 @@ final class JoinGraph {
           link(slotsOf(it.subject(), it.predicate(), it.object()), FilterSeeds.hasStart(it));
       case Algebra.Closure it ->
           link(slotsOf(it.subject(), it.object()), it.subject() instanceof Operand.Parameter);
+      case Algebra.PathSearch it -> link(it.slots(), true);
       case Algebra.Values it -> link(it.slots().stream().mapToInt(Integer::intValue), true);
       case Algebra.Table it -> link(it.slots().stream().mapToInt(Integer::intValue), true);
       case Algebra.Extend(var input, int slot, var value) -> {

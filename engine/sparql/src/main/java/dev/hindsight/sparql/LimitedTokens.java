@@ -28,6 +28,7 @@ final class LimitedTokens extends SPARQLParser11TokenManager {
   private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 3;
 
   private static final int BYTES_PER_TOKEN = 64;
+  private static final String LATERAL = "LATERAL";
 
   private static final String ADJUST_TOKEN =
       "<http://jena.apache.org/ARQ/function#adjust-to-timezone>";
@@ -38,6 +39,9 @@ final class LimitedTokens extends SPARQLParser11TokenManager {
 
   /** The keywords of the SERVICEs whose groups have not ended, from the last. */
   final Deque<WrittenService.Keyword> services = new ArrayDeque<>();
+
+  /** For each OPTIONAL whose group has not ended, from the last, whether it was written LATERAL. */
+  final Deque<Boolean> laterals = new ArrayDeque<>();
 
   private int serviceCount;
   private int depth;
@@ -83,6 +87,7 @@ final class LimitedTokens extends SPARQLParser11TokenManager {
         token.image = StatisticalAggregates.iriToken(token.image);
       }
       case SERVICE -> services.push(new WrittenService.Keyword(token, serviceCount++));
+      case OPTIONAL -> laterals.push(token.image.equalsIgnoreCase(LATERAL));
       case DOT -> listMembers = 0;
       case VAR1, VAR2 -> {
         variables.add(token.image.substring(1));
@@ -120,7 +125,10 @@ final class LimitedTokens extends SPARQLParser11TokenManager {
     }
   }
 
-  /** ADJUST, MEDIAN or MODE, which the grammar lacks. Anything else is an error. */
+  /**
+   * ADJUST, MEDIAN, MODE or LATERAL, which the grammar lacks. The last is parsed as an OPTIONAL.
+   * Anything else is an error.
+   */
   private Token unknownWord() {
     String read;
     try {
@@ -133,10 +141,10 @@ final class LimitedTokens extends SPARQLParser11TokenManager {
     }
     String word = read.substring(0, read.length() - 1);
     String iri = word.equals("ADJUST") ? ADJUST_TOKEN : StatisticalAggregates.iriToken(word);
-    if (iri == null) {
+    if (iri == null && !word.equalsIgnoreCase(LATERAL)) {
       throw errorHere(BadToken.describe(read));
     }
-    Token token = Token.newToken(IRIref, iri);
+    Token token = iri == null ? Token.newToken(OPTIONAL, word) : Token.newToken(IRIref, iri);
     token.beginLine = token.endLine = input_stream.getBeginLine();
     token.beginColumn = token.endColumn = input_stream.getBeginColumn();
     return token;

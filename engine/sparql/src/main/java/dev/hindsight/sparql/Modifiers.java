@@ -118,9 +118,13 @@ final class Modifiers {
   }
 
   private static Algebra pattern(Query query, Names names) {
-    return query.getQueryPattern() == null
-        ? new Algebra.Join(List.of())
-        : new Patterns(names).translate(query.getQueryPattern());
+    if (query.getQueryPattern() == null) {
+      return new Algebra.Join(List.of());
+    }
+    names.surroundings().enter(query);
+    Algebra pattern = new Patterns(names).translate(query.getQueryPattern());
+    names.surroundings().leave();
+    return pattern;
   }
 
   private static Algebra having(Algebra input, Query query, Names names) {

@@ -29,6 +29,7 @@ final class Names {
     final Map<Integer, Var> variables = new HashMap<>();
     final TagVariables tags = new TagVariables(this::freshSlot);
     final Deque<Algebra> substituting = new ArrayDeque<>();
+    final Surroundings surroundings = new Surroundings();
     Bindings bindings = new Bindings(Map.of());
     int slots;
     boolean remote;
@@ -117,9 +118,13 @@ final class Names {
     return new Operand.Parameter(query.parameters.size() - 1);
   }
 
-  /** The patterns whose values each enclosing EXISTS substitutes. */
+  /** The patterns whose values each enclosing EXISTS or LATERAL substitutes. */
   Deque<Algebra> substituting() {
     return query.substituting;
+  }
+
+  Surroundings surroundings() {
+    return query.surroundings;
   }
 
   TagVariables tags() {

@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import org.apache.jena.sparql.syntax.ElementLateral;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -99,19 +100,23 @@ final class Patterns {
             ? new Algebra.Project(join(List.of()), names.slots(projected))
             : Modifiers.subquery(subquery.getQuery(), projected, names);
       }
+      case ElementService service when isPathSearch(service) ->
+          new PathSearches(names).translate(service.getElement());
       case ElementService service -> service(service);
       default ->
           throw new HindsightException(ErrorCode.UNSUPPORTED, "not part of SPARQL 1.1: " + element);
     };
   }
 
-  private static List<Expression> conditions(ElementGroup group, Expressions expressions) {
+  private List<Expression> conditions(ElementGroup group, Expressions expressions) {
     List<Expression> conditions = new ArrayList<>();
+    names.surroundings().enterFilters(group);
     for (Element element : group.getElements()) {
       if (element instanceof ElementFilter filter) {
         conditions.addAll(expressions.conjuncts(filter.getExpr()));
       }
     }
+    names.surroundings().leave();
     SizeLimit.JOINED.check(conditions.size());
     return conditions;
   }
@@ -120,9 +125,12 @@ final class Patterns {
     List<Algebra> joined = new ArrayList<>();
     Expressions binds = new Expressions(names);
 
+    names.surroundings().enter(group);
     for (Element element : group.getElements()) {
+      names.surroundings().advance();
       switch (element) {
         case ElementFilter _ -> {}
+        case ElementLateral lateral -> wrap(joined, left -> lateral(left, lateral));
         case ElementOptional optional ->
             wrap(joined, left -> optional(left, optional.getOptionalElement()));
         case ElementMinus minus ->
@@ -132,7 +140,27 @@ final class Patterns {
         default -> joined.add(translate(element));
       }
     }
+    names.surroundings().leave();
     return join(joined);
+  }
+
+  /** Whether it works on the solutions of all that its group has before it. */
+  static boolean wrapsEarlier(Element element) {
+    return element instanceof ElementOptional
+        || element instanceof ElementMinus
+        || element instanceof ElementBind
+        || element instanceof ElementLateral;
+  }
+
+  private boolean isPathSearch(ElementService service) {
+    return !names.isRemote() && service.getServiceNode().hasURI(PathSearches.SERVICE.text());
+  }
+
+  private Algebra lateral(Algebra left, ElementLateral lateral) {
+    names.substituting().push(left);
+    Algebra right = translate(lateral.getLateralElement());
+    names.substituting().pop();
+    return new Algebra.Lateral(left, right);
   }
 
   private static void wrap(List<Algebra> joined, UnaryOperator<Algebra> operator) {

@@ -56,13 +56,16 @@ final class QueryTemplate {
 
   /**
    * The query with these terms, indexed by hole. Null if one equals a parameter from the rest of
-   * the text, since the two would then be one parameter of another shape.
+   * the text, since the two would then be one parameter of another shape. Null too if one turns a SERVICE into a path search.
    */
   @Nullable ParsedQuery fill(Term[] terms) {
     Term[] parameters = marked.parameters().clone();
     for (int i = 0; i < parameters.length; i++) {
       if (holeOfParameter[i] >= 0) {
         parameters[i] = terms[holeOfParameter[i]];
+        if (parameters[i].equals(PathSearches.SERVICE)) {
+          return null;
+        }
       } else if (Arrays.asList(terms).contains(parameters[i])) {
         return null;
       }

@@ -154,6 +154,7 @@ final class TagVariables {
     boolean binds =
         switch (pattern) {
           case Algebra.Triple _, Algebra.Closure _ -> FilterSeeds.alwaysBinds(pattern, variable);
+          case Algebra.PathSearch it -> it.slots().anyMatch(own -> own == slot);
           case Algebra.Graph it -> it.name().equals(variable);
           case Algebra.Values it -> it.slots().contains(slot);
           case Algebra.Table it -> it.slots().contains(slot);

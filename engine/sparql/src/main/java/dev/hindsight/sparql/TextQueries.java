@@ -33,6 +33,8 @@ import org.apache.jena.sparql.core.Var;
  *                                                        filter textmatch(?l, "words")
  *                                                          ?s :p ?l
  * </pre>
+ *
+ * <p>If the words are a variable, that runs for each of its values.
  */
 final class TextQueries {
   private static final String QUERY = "http://jena.apache.org/text#query";
@@ -101,7 +103,32 @@ final class TextQueries {
     while (wordsAt < arguments.size() && !isLiteral(arguments.get(wordsAt))) {
       wordsAt++;
     }
-    require(wordsAt < arguments.size(), "needs its words as a string, written out or as $NAME");
+    if (wordsAt > 0 && isFree(arguments.get(wordsAt - 1)) && !isWords(arguments, wordsAt)) {
+      Operand.Parameter words = (Operand.Parameter) names.ownParameter(Term.string(""));
+      return new Algebra.ForEach(
+          names.slot(Var.alloc(arguments.get(wordsAt - 1))),
+          words,
+          search(results, arguments, wordsAt - 1, words));
+    }
+    require(wordsAt < arguments.size(), "needs its words as a string or a variable");
+    return search(results, arguments, wordsAt, words(arguments.get(wordsAt)));
+  }
+
+  private boolean isFree(Node node) {
+    return Var.isNamedVar(node) && !names.bindings().has(node);
+  }
+
+  /** Whether the first literal is the words, and not the limit that follows a variable. */
+  private boolean isWords(List<Node> arguments, int at) {
+    if (at != arguments.size() - 1) {
+      return at < arguments.size();
+    }
+    Node last = arguments.getLast();
+    Term term = last.isVariable() ? names.bindings().termOfShape(last) : Nodes.term(last);
+    return term == null || term.kind() != TermKind.INTEGER;
+  }
+
+  private Algebra search(List<Node> results, List<Node> arguments, int wordsAt, Operand words) {
     require(arguments.size() <= wordsAt + 2, "takes nothing after (predicate \"words\" limit)");
     long limit = wordsAt + 1 < arguments.size() ? limit(arguments.getLast()) : NO_LIMIT;
     Operand subject = names.operand(results.getFirst());
@@ -117,7 +144,7 @@ final class TextQueries {
         score instanceof Operand.Variable && !columns.contains(score),
         "needs a variable of its own for the score");
     Ranking ranking = new Ranking((Operand.Variable) score, columns, limit);
-    List<Expression> operands = List.of(literal, words(arguments.get(wordsAt)));
+    List<Expression> operands = List.of(literal, words);
     List<Algebra> branches = new ArrayList<>();
     for (Operand predicate : predicates) {
       Algebra matches =

@@ -51,6 +51,11 @@ final class ShapeText {
                       it.transitive() ? (it.reflexive() ? "*" : "+") : "?",
                       render(it.object())),
               it.step());
+      case Algebra.PathSearch it ->
+          node("search " + render(it.source()) + " to " + render(it.destination()), it.edge());
+      case Algebra.Lateral it -> node("lateral", it.left(), it.right());
+      case Algebra.ForEach it ->
+          node("for each ?v" + it.slot() + " as " + render(it.parameter()), it.input());
       case Algebra.Join it -> node("join", it.inputs().toArray(Algebra[]::new));
       case Algebra.Union it -> node("union", it.inputs().toArray(Algebra[]::new));
       case Algebra.LeftJoin it ->

@@ -36,6 +36,9 @@ final class Rewriting {
     Algebra whole =
         rebuilt(
             algebra, operand -> substituted(operand, change), value -> substituted(value, change));
+    if (whole instanceof Algebra.PathSearch search) {
+      return search.with(search.source(), search.destination(), substituted(search.edge(), change));
+    }
     return whole instanceof Algebra.Closure it
         ? new Algebra.Closure(
             it.subject(),
@@ -109,6 +112,13 @@ final class Rewriting {
               it.to(),
               it.reflexive(),
               it.transitive());
+      case Algebra.PathSearch it ->
+          it.with(place.apply(it.source()), place.apply(it.destination()), it.edge());
+      case Algebra.Lateral it ->
+          new Algebra.Lateral(operand.apply(it.left()), operand.apply(it.right()));
+      case Algebra.ForEach it ->
+          new Algebra.ForEach(
+              it.slot(), (Operand.Parameter) value.apply(it.parameter()), operand.apply(it.input()));
       case Algebra.Join it -> new Algebra.Join(each(it.inputs(), operand));
       case Algebra.Union it -> new Algebra.Union(each(it.inputs(), operand));
       case Algebra.LeftJoin it ->

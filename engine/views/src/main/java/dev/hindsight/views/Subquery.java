@@ -19,7 +19,7 @@ record Subquery(Algebra top, List<Algebra> above) {
     if (algebra instanceof Algebra.Group) {
       return List.of(new Subquery(algebra, above));
     }
-    if (algebra instanceof Algebra.Graph) {
+    if (algebra instanceof Algebra.Graph || runsForEachRow(algebra)) {
       return List.of();
     }
     Subquery here = new Subquery(algebra, above);
@@ -66,10 +66,18 @@ record Subquery(Algebra top, List<Algebra> above) {
         .allMatch(
             part ->
                 !(part instanceof Algebra.Service || part instanceof Algebra.Window)
+                    && !runsForEachRow(part)
                     && !(part instanceof Algebra.Graph graph && !graph.input().matchesTriple())
                     && part.expressions().stream().allMatch(Expression::isDeterministic)
                     && !(part instanceof Algebra.Group group
                         && group.aggregates().stream().anyMatch(Subquery::needsItsRows)));
+  }
+
+  /** What it reads depends on the rows around it, so no anchor bounds what a write can change. */
+  private static boolean runsForEachRow(Algebra part) {
+    return part instanceof Algebra.Lateral
+        || part instanceof Algebra.ForEach
+        || part instanceof Algebra.PathSearch;
   }
 
   private static boolean needsItsRows(Aggregate aggregate) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * What holds where a piece of algebra stands.
  *
  * @param graph null for the default graph
- * @param substituted variables of an enclosing EXISTS, which are visible everywhere
+ * @param substituted variables of an enclosing EXISTS or LATERAL, which are visible everywhere
  * @param nodes variables that hold terms of the active graph in every row that counts
  * @param existence whether it only matters that there is a solution, not how many or in what order
  * @param alone whether nothing has been joined before it, so that it makes each solution once
@@ -54,7 +54,7 @@ record Context(
   }
 
   /** A substituted value stands like a constant, so a path need not find it in the graph. */
-  Context substituting(Slots more) {
-    return new Context(graph, substituted.plus(more), substituted.plus(more), true, true);
+  Context substituting(Slots more, boolean onlyTested) {
+    return new Context(graph, substituted.plus(more), substituted.plus(more), onlyTested, true);
   }
 }

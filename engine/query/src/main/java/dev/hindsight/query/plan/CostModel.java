@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.PathQuery;
 import dev.hindsight.algebra.Algebra;
 import java.util.ArrayList;
 import java.util.List;
@@ -241,6 +242,7 @@ final class CostModel {
               true,
               List.of());
       case Operation.Walk walk -> walk(walk, method, estimate);
+      case Operation.Search search -> search(search, item, estimate);
       case Operation.Test(var condition) ->
           new Effect(
               Cardinalities.selectivity(condition), rows * EXPRESSION_MICROS, true, List.of());
@@ -284,7 +286,7 @@ final class CostModel {
         }
         yield new Effect(fanOut, micros, false, inner);
       }
-      case Operation.PerGraph each -> {
+      case Operation.ForEach each -> {
         PartialPlan inner = optimizer.apply(each.body(), estimate);
         yield new Effect(fanOut(inner), cost(inner, rows), false, List.of(inner));
       }
@@ -367,6 +369,23 @@ final class CostModel {
         micros,
         true,
         nested);
+  }
+
+  /** Nothing predicts a search's rows. Its edges are planned for a level of some hundred nodes. */
+  private Effect search(Operation.Search operation, Item item, RowEstimate estimate) {
+    PathQuery query = operation.search().query();
+    List<PartialPlan> steps =
+        List.of(
+            optimizer.apply(operation.forward(), from(query.from(), UNKNOWN_ROWS, estimate)),
+            optimizer.apply(operation.backward(), from(query.to(), UNKNOWN_ROWS, estimate)));
+    Slots ends = item.variables().endpoints();
+    double searches = Math.max(1, estimate.distinct(ends.and(estimate.possible())));
+    boolean isTested = item.variables().possible().minus(ends).meets(estimate.possible());
+    return new Effect(
+        isTested ? 1 : UNKNOWN_ROWS,
+        searches * WALK_LEVELS * (steps.getFirst().micros() + steps.getLast().micros()),
+        true,
+        steps);
   }
 
   private PartialPlan alone(Block block, RowEstimate estimate) {

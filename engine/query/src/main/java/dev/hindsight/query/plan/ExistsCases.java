@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /**
- * The pattern of an EXISTS. An outer variable is substituted only in the rows that bind it, so
+ * The pattern of an EXISTS or a LATERAL. An outer variable is substituted only in the rows that bind it, so
  * where that makes a difference, the pattern is planned both with it and without.
  */
 final class ExistsCases {
@@ -32,6 +32,15 @@ final class ExistsCases {
 
   /** The block that tests rows with the variables {@code left}. */
   Block of(Algebra pattern, Variables left, Context context) {
+    return of(pattern, left, context, true);
+  }
+
+  /** The block that extends such rows by each of the pattern's solutions. */
+  Block lateral(Algebra pattern, Variables left, Context context) {
+    return of(pattern, left, context, false);
+  }
+
+  private Block of(Algebra pattern, Variables left, Context context, boolean existence) {
     Slots unsure =
         isPlain(pattern)
             ? Slots.NONE
@@ -39,7 +48,7 @@ final class ExistsCases {
                 .minus(left.certain())
                 .minus(context.substituted())
                 .and(analysis.of(pattern).mentioned());
-    return cases(pattern, unsure, context.substituting(left.possible().minus(unsure)));
+    return cases(pattern, unsure, context.substituting(left.possible().minus(unsure), existence));
   }
 
   private Block cases(Algebra pattern, Slots unsure, Context context) {
@@ -49,7 +58,7 @@ final class ExistsCases {
     if (numbering.items() > MAX_ITEMS) {
       throw new HindsightException(
           ErrorCode.LIMIT_EXCEEDED,
-          "an EXISTS reads too many outer variables that may be unbound; test them in separate filters");
+          "an EXISTS or LATERAL reads too many outer variables that may be unbound; test them in separate filters");
     }
     Operand.Variable variable = new Operand.Variable(unsure.toArray()[0]);
     Slots slot = Slots.of(variable);
@@ -61,7 +70,7 @@ final class ExistsCases {
           new Operation.Test(bound ? isBound : new Expression.Call("!", List.of(isBound))),
           bound ? Variables.bound(slot) : Variables.reading(slot),
           Variables.NONE);
-      Block rest = cases(pattern, unsure.minus(slot), bound ? context.substituting(slot) : context);
+      Block rest = cases(pattern, unsure.minus(slot), bound ? context.substituting(slot, context.existence()) : context);
       branch.addDependent(new Operation.Union(List.of(rest)), analysis.of(pattern), slot);
       branches.add(branch.finish());
     }

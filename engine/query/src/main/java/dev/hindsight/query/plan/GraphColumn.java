@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * </pre>
  *
  * <p>Each piece that it returns binds the column in every solution. GRAPH is left around triples,
- * closures and the empty group. It also stays around a LIMIT, which counts in each graph, and
+ * closures and the empty group. It also stays around a LIMIT, which counts in each graph, around a search or a LATERAL, and
  * around a MINUS whose sides may share no other variable. Those run once in each graph that can
  * match.
  */
@@ -77,7 +77,7 @@ final class GraphColumn {
       return joined(List.of(algebra));
     }
     return switch (algebra) {
-      case Algebra.Triple _, Algebra.Graph _ -> leaf(algebra);
+      case Algebra.Triple _, Algebra.Graph _, Algebra.PathSearch _, Algebra.Lateral _, Algebra.ForEach _ -> leaf(algebra);
       case Algebra.Closure _ -> joined(List.of(algebra));
       case Algebra.Join(var inputs) -> joined(inputs);
       case Algebra.Union(var inputs) ->
@@ -216,7 +216,7 @@ final class GraphColumn {
   /** Whether it has the same solutions in every graph. */
   private boolean ignoresGraph(Algebra algebra) {
     return switch (algebra) {
-      case Algebra.Triple _, Algebra.Closure _ -> false;
+      case Algebra.Triple _, Algebra.Closure _, Algebra.PathSearch _ -> false;
       case Algebra.Graph _ -> !volatility.draws(algebra);
       default ->
           algebra.operands().stream().allMatch(this::ignoresGraph)
@@ -229,7 +229,7 @@ final class GraphColumn {
   private boolean onlyJoinsColumn(Algebra algebra) {
     boolean hidden =
         switch (algebra) {
-          case Algebra.Closure _ -> analysis.of(algebra).mentioned().has(column);
+          case Algebra.Closure _, Algebra.PathSearch _, Algebra.Lateral _ -> analysis.of(algebra).mentioned().has(column);
           case Algebra.LeftJoin _, Algebra.Minus _, Algebra.Filter _, Algebra.Extend _ ->
               analysis.added(algebra).mentioned().has(column) && mayLack(algebra);
           case Algebra.Project(_, var slots) -> slots.contains(column.slot()) && mayLack(algebra);

@@ -49,6 +49,7 @@ record Item(
 
   /** Whether its fan-out is worked out from those of the steps in its own blocks. */
   boolean isEstimatedFromParts() {
-    return !operation.blocks().isEmpty() && !(operation instanceof Operation.Minus);
+    return !operation.blocks().isEmpty()
+        && !(operation instanceof Operation.Minus || operation instanceof Operation.Search);
   }
 }

@@ -1,5 +1,9 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.operators.PathSearchOperator;
+import dev.hindsight.algebra.PathQuery;
 import static dev.hindsight.operators.Plan.Stage.uncounted;
 
 import dev.hindsight.algebra.Algebra;
@@ -60,6 +64,12 @@ final class ItemPlans {
             .planned()
             .ofStep(item, new WalkPlans(builder).plan(walk, method, bound, demand));
       }
+      case Operation.Search(var search, Block forward, Block backward) ->
+          new Plan.External(
+              new PathSearchOperator(
+                  search,
+                  edges(search.query(), forward, search.query().from()),
+                  edges(search.query(), backward, search.query().to())));
       case Operation.Test(var condition) -> new Plan.Filter(builder.noted(condition));
       case Operation.Assign(int slot, var value) -> {
         builder.noted(value);
@@ -94,7 +104,7 @@ final class ItemPlans {
       }
       case Operation.Values(var table, _) ->
           new Plan.External(Operators.table((Algebra.Table) table));
-      case Operation.Subquery subquery -> subqueries.joined(item, subquery, method, bound, demand);
+      case Operation.Subquery subquery -> subqueries.joined(item, subquery, method, bound, demand, isInExists());
       case Operation.Service(var service) -> subqueries.service(item, service, bound, demand);
       case Operation.GraphNames(int slot, Block probe, Block scan) -> {
         Plan exists =
@@ -112,9 +122,20 @@ final class ItemPlans {
                     Operators.compile(exists),
                     Operators.compile(builder.block(scan, bound, names))));
       }
-      case Operation.PerGraph(int slot, int parameter, Block body) ->
+      case Operation.ForEach each when !bound.possible().has(each.slot()) ->
+          throw new HindsightException(
+              ErrorCode.QUERY_SYNTAX,
+              "text:query needs its words as a string, or as a variable that another pattern binds");
+      case Operation.ForEach(int slot, int parameter, Block body) ->
           new Plan.ForEach(slot, parameter, builder.block(body, many, all));
     };
+  }
+
+  /** The edges of a path search, for rows that bind one of their ends. */
+  private Plan edges(PathQuery query, Block pattern, int given) {
+    Slots end = Slots.NONE.with(given);
+    Slots read = Slots.of(query.labels()).with(query.from()).with(query.to());
+    return builder.block(pattern, new Bound(end, end, false), RowDemand.all(read, true));
   }
 
   Plan exists(Plan pattern, int mark, @Nullable Boolean keep) {

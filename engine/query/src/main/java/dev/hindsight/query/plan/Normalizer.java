@@ -66,6 +66,16 @@ final class Normalizer {
               new Pattern(subject, predicate, object, context.graph()),
               variables.join(Variables.bound(Slots.of(context.graph()))));
       case Algebra.Closure closure -> walk(draft, closure, context, NodeProofs.Proof.NONE);
+      case Algebra.PathSearch search -> {
+        Context apart = context.apart(Slots.NONE).following();
+        draft.add(
+            new Operation.Search(search, block(search.edge(), apart), block(search.edge(), apart)),
+            variables);
+      }
+      case Algebra.ForEach(int slot, var parameter, var input) ->
+          draft.add(
+              new Operation.ForEach(slot, parameter.index(), block(input, context.unjoined())),
+              variables);
       case Algebra.Join(var inputs) -> {
         Slots earlier = outside;
         Context joined = context.knowing(variables.nodes());
@@ -112,13 +122,14 @@ final class Normalizer {
           draft.add(subquery(algebra, context), variables);
       case Algebra.LeftJoin(var left, _, _) -> tail(draft, algebra, left, outside, context);
       case Algebra.Minus(var left, _) -> tail(draft, algebra, left, outside, context);
+      case Algebra.Lateral(var left, _) -> tail(draft, algebra, left, outside, context);
       case Algebra.Filter(var left, _) -> tail(draft, algebra, left, outside, context);
       case Algebra.Extend(var left, _, _) -> tail(draft, algebra, left, outside, context);
     }
   }
 
   /**
-   * The inputs of a join, each after those that may name its endpoints. Those with a SERVICE come
+   * The inputs of a join, each after those that may bind its endpoints. Those with a SERVICE come
    * last, as they were written, so that all that is known can go along as keys.
    */
   private List<Algebra> bindersFirst(List<Algebra> inputs) {
@@ -152,7 +163,12 @@ final class Normalizer {
         || IntStream.range(0, waiting.size())
             .noneMatch(
                 other ->
-                    other != at && analysis.of(waiting.get(other)).possible().meets(endpoints));
+                    other != at && offers(analysis.of(waiting.get(other))).meets(endpoints));
+  }
+
+  /** A path search gives no values to an end that it is itself given. */
+  private static Slots offers(Variables variables) {
+    return variables.possible().minus(variables.endpoints().and(variables.certain()));
   }
 
   /** A chain of left operands can be thousands long. */
@@ -226,6 +242,9 @@ final class Normalizer {
               left);
         }
       }
+      case Algebra.Lateral(_, var right) ->
+          draft.addTail(
+              new Operation.Union(List.of(existsCases.lateral(right, left, context))), added, left);
       case Algebra.Filter(_, var conditions) ->
           conditions.forEach(condition -> test(draft, condition, left, context));
       case Algebra.Extend(_, int slot, var value) -> {
@@ -356,14 +375,14 @@ final class Normalizer {
     int parameter = numbering.parameter();
     Operand graph = new Operand.Parameter(parameter);
     if (volatility.isRepeatable(input)) {
-      return new Operation.PerGraph(
+      return new Operation.ForEach(
           slot, parameter, block(input, context.following().inGraph(graph)));
     }
     // A graph may come in many batches, and a subquery keeps its solutions from one to the next.
     Slots substituted = context.substituted().and(variables.mentioned());
     Block body = block(input, context.apart(substituted).inGraph(graph));
     BlockDraft once = new BlockDraft(numbering);
-    once.add(new Operation.PerGraph(slot, parameter, body), variables);
+    once.add(new Operation.ForEach(slot, parameter, body), variables);
     return new Operation.Subquery(
         once.finish(), List.of(), given(substituted, variables).with(slot), Slots.NONE);
   }

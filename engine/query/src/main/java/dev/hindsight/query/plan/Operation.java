@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface Operation
     permits Pattern,
         Operation.Walk,
+        Operation.Search,
         Operation.Test,
         Operation.Assign,
         Operation.Extension,
@@ -20,7 +21,7 @@ sealed interface Operation
         Operation.Subquery,
         Operation.Service,
         Operation.GraphNames,
-        Operation.PerGraph {
+        Operation.ForEach {
   /**
    * A path's closure.
    *
@@ -47,6 +48,14 @@ sealed interface Operation
           && !nodes.has(start);
     }
   }
+
+  /**
+   * A path search. Its edge pattern is planned twice.
+   *
+   * @param forward for rows that bind an edge's start
+   * @param backward for rows that bind its end
+   */
+  record Search(Algebra.PathSearch search, Block forward, Block backward) implements Operation {}
 
   record Test(Expression condition) implements Operation {}
 
@@ -103,18 +112,19 @@ sealed interface Operation
    */
   record GraphNames(int slot, Block probe, Block scan) implements Operation {}
 
-  /** Runs a body once for each graph in a slot. The body reads the graph from a parameter. */
-  record PerGraph(int slot, int parameter, Block body) implements Operation {}
+  /** Runs a body for each value in a slot: a graph, or words to find. It reads that as a parameter. */
+  record ForEach(int slot, int parameter, Block body) implements Operation {}
 
   default List<Block> blocks() {
     return switch (this) {
       case Walk walk -> List.of(walk.step, walk.starts, walk.membership);
+      case Search search -> List.of(search.forward, search.backward);
       case Extension(Block right) -> List.of(right);
       case Exists exists -> List.of(exists.pattern);
       case Minus minus -> List.of(minus.right);
       case Union(List<Block> branches) -> branches;
       case Subquery subquery -> List.of(subquery.body);
-      case PerGraph each -> List.of(each.body);
+      case ForEach each -> List.of(each.body);
       case Pattern _, Test _, Assign _, Values _, Service _ -> List.of();
       case GraphNames names -> List.of(names.probe, names.scan);
     };

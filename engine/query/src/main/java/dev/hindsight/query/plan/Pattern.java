@@ -42,6 +42,7 @@ public record Pattern(Operand subject, Operand predicate, Operand object, @Nulla
           into.add(new Pattern(ANY, ANY, ANY, graph));
         }
       }
+      case Algebra.PathSearch search -> collect(search.edge(), graph, into);
       case Algebra.Graph(Operand name, Algebra input) -> {
         collect(input, name, into);
         if (!input.matchesTriple()) {

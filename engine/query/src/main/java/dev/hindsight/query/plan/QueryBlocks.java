@@ -170,6 +170,8 @@ public final class QueryBlocks {
               + text(object);
       case Operation.Walk walk ->
           "PATH " + text(walk.closure().subject()) + " to " + text(walk.closure().object());
+      case Operation.Search(var search, _, _) ->
+          "PATH SEARCH " + text(search.source()) + " to " + text(search.destination());
       case Operation.Test(var condition) -> "FILTER " + text(condition);
       case Operation.Assign(int slot, var value) -> "BIND " + text(value) + " AS ?v" + slot;
       case Operation.Extension _ -> "OPTIONAL";
@@ -180,7 +182,7 @@ public final class QueryBlocks {
       case Operation.Subquery _ -> "SELECT";
       case Operation.Service _ -> "SERVICE";
       case Operation.GraphNames(int slot, _, _) -> "GRAPH NAMES ?v" + slot;
-      case Operation.PerGraph each -> "GRAPH ?v" + each.slot();
+      case Operation.ForEach each -> "FOR EACH ?v" + each.slot();
     };
   }
 

@@ -121,7 +121,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables, Subjects su
   private static boolean canTravel(Item item, Slots certain) {
     return item.repeatable()
         && switch (item.operation()) {
-          case Operation.GraphNames _, Operation.PerGraph _ -> false;
+          case Operation.GraphNames _, Operation.ForEach _, Operation.Search _ -> false;
           case Operation.Values(Algebra.Table _, _) -> false;
           // From no bound end, a walk of no steps starts at every term of every store.
           case Operation.Walk walk

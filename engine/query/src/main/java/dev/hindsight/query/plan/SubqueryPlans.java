@@ -1,5 +1,7 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.operators.KeyedWindowOperator;
+import dev.hindsight.operators.KeyedOrderOperator;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.operators.OnceOperator;
 import dev.hindsight.operators.Plan;
@@ -20,7 +22,8 @@ record SubqueryPlans(
       Operation.Subquery subquery,
       Choices.Method method,
       Bound bound,
-      RowDemand demand) {
+      RowDemand demand,
+      boolean inExists) {
     cutoffs.note(subquery);
     Slots visible = item.variables().possible().and(demand.live().plus(bound.possible()));
     Slots seeds = subquery.seeded(method, bound.certain());
@@ -28,6 +31,12 @@ record SubqueryPlans(
     if (bound.unit() && keys.isEmpty()) {
       RowDemand own = new RowDemand(visible, demand.distinct(), demand.rows(), demand.forgets());
       return subquery(item, subquery, 0, own, Long.MAX_VALUE);
+    }
+    if (!inExists && suitsAllKeysAtOnce(item, subquery, bound)) {
+      Plan all = forAllKeys(subquery, 0, RowDemand.all(visible, demand.distinct()), Long.MAX_VALUE);
+      return item.repeatable()
+          ? new Plan.Seeded(all, keys.toArray(), visible.toArray())
+          : once(all, keys, visible, true);
     }
     Plan rows =
         subquery(
@@ -45,6 +54,46 @@ record SubqueryPlans(
     return seeds.isEmpty()
         ? new Plan.Correlated(rows, keys.toArray(), visible.toArray())
         : new Plan.Seeded(rows, keys.toArray(), visible.toArray());
+  }
+
+  /** Whether it would ask the stores once for each key, though its rows tell their keys. */
+  private boolean suitsAllKeysAtOnce(Item item, Operation.Subquery subquery, Bound bound) {
+    Slots keys = subquery.substituted();
+    return !keys.isEmpty()
+        && !builder.isInFragment()
+        && !sources.isLocal(item.id())
+        && !subquery.modifiers().isEmpty()
+        && item.variables().possible().and(bound.certain()).containsAll(keys)
+        && subquery.modifiers().stream()
+            .allMatch(
+                modifier ->
+                    !(modifier instanceof Algebra.Group group)
+                        || Slots.of(group.keys()).containsAll(keys));
+  }
+
+  /** A subquery for a batch of distinct keys. Its LIMIT and OFFSET count the rows of each. */
+  private Plan forAllKeys(Operation.Subquery subquery, int depth, RowDemand demand, long needed) {
+    Slots keys = subquery.substituted();
+    if (depth == subquery.modifiers().size()) {
+      return builder.block(subquery.body(), new Bound(keys, keys, false), demand);
+    }
+    Algebra modifier = subquery.modifiers().get(depth);
+    RowDemand below = SubqueryModifiers.below(modifier, demand);
+    long neededBelow =
+        switch (modifier) {
+          case Algebra.Window _ -> below.rows();
+          case Algebra.Project _ -> needed;
+          default -> Long.MAX_VALUE;
+        };
+    Plan input =
+        forAllKeys(subquery, depth + 1, RowDemand.all(below.live(), below.distinct()), neededBelow);
+    return switch (modifier) {
+      case Algebra.Window(_, long offset, long limit) ->
+          new Plan.External(new KeyedWindowOperator(input, keys.toArray(), offset, limit));
+      case Algebra.Order(_, var order) ->
+          new Plan.External(new KeyedOrderOperator(input, keys.toArray(), order, needed));
+      default -> SubqueryModifiers.apply(modifier, input, Long.MAX_VALUE);
+    };
   }
 
   /** An endpoint that gets no keys is asked once, however many batches are joined to it. */

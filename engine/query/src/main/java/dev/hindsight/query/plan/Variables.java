@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.PathQuery;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -15,7 +16,8 @@ import java.util.stream.IntStream;
  * @param possible bound in some
  * @param mentioned used, also inside expressions and negations, other than as an endpoint
  * @param nodes always bound to a subject or an object of the active graph
- * @param endpoints what a SERVICE in it needs from outside, to know its endpoint
+ * @param endpoints what it needs from outside before it can run: a SERVICE's endpoint, the given
+ *     ends of a path search, or the words of a text search
  */
 record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Slots endpoints) {
   static final Variables NONE = bound(Slots.NONE);
@@ -47,7 +49,16 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
         possible.plus(other.possible),
         mentioned.plus(other.mentioned),
         nodes.plus(other.nodes),
-        endpoints.plus(other.endpoints).minus(certain).minus(other.certain));
+        endpoints.plus(other.endpoints).minus(supplied()).minus(other.supplied()));
+  }
+
+  /** Those that it binds in every solution, and does not itself wait for. */
+  private Slots supplied() {
+    return endpoints.isEmpty() ? certain : certain.minus(endpoints);
+  }
+
+  static Variables needing(Slots slots) {
+    return new Variables(Slots.NONE, Slots.NONE, Slots.NONE, Slots.NONE, slots);
   }
 
   Variables union(Variables other) {
@@ -95,12 +106,13 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
       return all;
     }
 
-    /** What a filter, OPTIONAL, MINUS or BIND adds to its left operand. */
+    /** What a filter, OPTIONAL, MINUS, BIND or LATERAL adds to its left operand. */
     Variables added(Algebra algebra) {
       return switch (algebra) {
         case Algebra.LeftJoin(_, var right, var conditions) ->
             maybe(of(right).possible()).join(of(right).read()).join(read(conditions));
         case Algebra.Minus(_, var right) -> of(right).read();
+        case Algebra.Lateral(_, var right) -> of(right);
         case Algebra.Filter(_, var conditions) -> read(conditions);
         case Algebra.Extend(var input, int slot, var value) -> {
           boolean total =
@@ -124,6 +136,26 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
           Slots ends = Slots.of(path.subject(), path.object());
           yield new Variables(ends, ends, ends, path.reflexive() ? Slots.NONE : ends);
         }
+        case Algebra.PathSearch search -> {
+          PathQuery query = search.query();
+          Slots all = Slots.of(search.slots().boxed().toList());
+          List<Integer> labels =
+              query.outputs().stream()
+                  .filter(output -> output.field() == PathQuery.Field.LABEL)
+                  .filter(it -> !of(search.edge()).certain().has(query.labels().get(it.label())))
+                  .map(PathQuery.Output::slot)
+                  .toList();
+          yield new Variables(
+              all.minus(Slots.of(labels)),
+              all,
+              all,
+              Slots.NONE,
+              Slots.of(
+                  query.givenSource() ? search.source() : null,
+                  query.givenDestination() ? search.destination() : null));
+        }
+        case Algebra.ForEach(int slot, _, var input) -> of(input).join(needing(Slots.NONE.with(slot)));
+        case Algebra.Lateral(var left, _) -> of(left).join(added(algebra));
         case Algebra.Join(var inputs) -> {
           Variables all = NONE;
           for (Algebra input : inputs) {

@@ -1,0 +1,98 @@
+package dev.hindsight.operators;
+
+import dev.hindsight.algebra.PathQuery;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+
+/** The paths of one search, by length. Those of one length are in the order of their steps. */
+final class FoundPaths {
+  private final SearchedEdges edges;
+  private final BookedInts.Booking memory;
+  private final List<BookedInts> byLength = new ArrayList<>();
+  private int count;
+
+  // The path in hand: its nodes, and the places of its steps.
+  private final BitSet onPath = new BitSet();
+  private final BookedInts places;
+
+  FoundPaths(SearchedEdges edges, BookedInts.Booking memory) {
+    this.edges = edges;
+    this.memory = memory;
+    places = memory.list();
+  }
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
+  int longest() {
+    return byLength.size();
+  }
+
+  /** The steps of all paths of a length, one path after another. */
+  BookedInts ofLength(int length) {
+    return byLength.get(length - 1);
+  }
+
+  /**
+   * Adds the paths from a node that repeat none, by a depth-first search.
+   *
+   * @param remaining the least steps from a node to the end of a path
+   * @param isEnd whether a path may end at a node
+   */
+  void addFrom(
+      int source,
+      PathSteps steps,
+      int minLength,
+      int maxLength,
+      IntUnaryOperator remaining,
+      IntPredicate isEnd) {
+    onPath.set(source);
+    for (int place = steps.first(source); place >= 0 || places.size() > 0; ) {
+      edges.run.spend(1);
+      if (place < 0) {
+        place = places.get(places.size() - 1);
+        places.truncate(places.size() - 1);
+        onPath.clear(PathSteps.head(edges, steps.at(place)));
+        place = steps.next(place);
+        continue;
+      }
+      int head = PathSteps.head(edges, steps.at(place));
+      int length = places.size() + 1;
+      if (onPath.get(head) || remaining.applyAsInt(head) > maxLength - length) {
+        place = steps.next(place);
+        continue;
+      }
+      places.add(place);
+      onPath.set(head);
+      if (length >= minLength && isEnd.test(head)) {
+        add(steps);
+      }
+      place = length < maxLength ? steps.first(head) : -1;
+    }
+    onPath.clear(source);
+  }
+
+  private void add(PathSteps steps) {
+    if (++count > PathQuery.MAX_PATHS) {
+      throw new HindsightException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "path:search finds more than "
+              + PathQuery.MAX_PATHS
+              + " paths; lower path:maxPathLength, narrow its edge pattern, or give both ends");
+    }
+    while (byLength.size() < places.size()) {
+      byLength.add(memory.list());
+    }
+    BookedInts own = ofLength(places.size());
+    for (int at = 0; at < places.size(); at++) {
+      own.add(steps.at(places.get(at)));
+    }
+    edges.run.spend(places.size());
+  }
+}
