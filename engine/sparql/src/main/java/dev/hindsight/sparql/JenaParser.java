@@ -184,6 +184,7 @@ final class JenaParser extends SPARQLParser11 {
         group.getElements().set(at, new ElementLateral(optional.getOptionalElement()));
       }
     }
+    LateralScopes.check(group);
   }
 
   private @Nullable Term constant(Token at) {

@@ -1,5 +1,6 @@
 package dev.hindsight.conformance.differential;
 
+import dev.hindsight.core.HindsightException;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
@@ -51,6 +52,9 @@ class DifferentialTest {
   private static final int SERVICES_PER_WORLD = Integer.getInteger("services", 20);
 
   private static final int PAGED_PER_WORLD = Integer.getInteger("paged", 8);
+
+  /** Queries with a LATERAL or a path search, in turn. */
+  private static final int EXTENDED_PER_WORLD = Integer.getInteger("extended", 24);
 
   private static final int PLANS_PER_QUERY = 2;
 
@@ -198,6 +202,32 @@ class DifferentialTest {
             new SplittableRandom(random.nextLong()),
             seed);
       }
+      for (int i = 0; i < EXTENDED_PER_WORLD && failures.size() < 500; i++) {
+        RandomQuery source = new RandomQuery(random, world);
+        RandomQuery.Drawn query = i % 2 == 0 ? source.drawLateral() : source.drawPathSearch();
+        if (isInScope(query)) {
+          check(
+              federation,
+              world,
+              query,
+              new SplittableRandom(random.nextLong()),
+              "world " + seed + ", shards " + Arrays.toString(shards) + ": " + query.text());
+        }
+      }
+    }
+  }
+
+  /** Whether it keeps the rule that a LATERAL assigns no variable of its left side. */
+  private boolean isInScope(RandomQuery.Drawn query) {
+    try {
+      Queries.parse(query.text(), null);
+      return true;
+    } catch (HindsightException refusal) {
+      if (!refusal.getMessage().contains("LATERAL")) {
+        throw refusal;
+      }
+      tally("out of scope").increment();
+      return false;
     }
   }
 
@@ -273,7 +303,7 @@ class DifferentialTest {
       return;
     }
     tally("cases").increment();
-    tally("with rows").add(specified.isEmpty() ? 0 : 1);
+    tally(query.isExtended() ? "extended, with rows" : "with rows").add(specified.isEmpty() ? 0 : 1);
     String expected = query.outcome(() -> specified);
     for (int plan = 0; plan < PLANS_PER_QUERY; plan++) {
       String actual = query.outcome(() -> federation.select(parsed, plans));
@@ -304,7 +334,7 @@ class DifferentialTest {
               + world);
       return;
     }
-    if (!world.isPlain()) {
+    if (!world.isPlain() || query.isExtended()) {
       return;
     }
     if (query.outcome(() -> Judges.rdf4j(world, query.withoutDataset(), parsed)).equals(expected)) {

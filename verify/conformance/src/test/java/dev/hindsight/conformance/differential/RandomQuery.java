@@ -19,7 +19,14 @@ final class RandomQuery {
   /** The dataset clause is apart, since the judges are given their dataset ready-made. */
   record Drawn(String head, String from, String body, boolean ordered) {
     String text() {
-      return "PREFIX : <urn:x:> " + head + from + body;
+      return "PREFIX : <urn:x:> "
+          + (body.contains("path:") ? "PREFIX path: <http://www.ontotext.com/path#> " : "")
+          + head + from + body;
+    }
+
+    /** Whether it goes beyond SPARQL 1.1, which is all that the judges are asked. */
+    boolean isExtended() {
+      return body.contains("LATERAL") || body.contains("path:search");
     }
 
     String withoutDataset() {
@@ -180,6 +187,95 @@ final class RandomQuery {
                 + " "
                 + (oneIn(2) ? unrepeatableGroup() : group())
                 + " }");
+  }
+
+  /** A LATERAL, mostly around a subquery. It may assign a variable of its left side, in error. */
+  Drawn drawLateral() {
+    budget = 2 + random.nextInt(4);
+    return around(
+        () -> {
+          String left = triple() + (oneIn(2) ? " " + element(false) : "");
+          String key = known();
+          inExists = true;
+          String right =
+              switch (random.nextInt(5)) {
+                case 0 -> group();
+                case 1 -> "{ " + select() + " }";
+                case 2 -> "{ OPTIONAL { " + firstOf(key) + " } }";
+                default -> "{ " + firstOf(key) + " }";
+              };
+          inExists = false;
+          return "{ " + left + " LATERAL " + right + (oneIn(3) ? " " + element(false) : "") + " }";
+        });
+  }
+
+  /** The first few rows or groups for each value of a variable. */
+  private String firstOf(String key) {
+    String value = "?z" + assigned++;
+    String rows =
+        " { "
+            + (oneIn(3) ? value + " " + predicate() + " " + key : key + " " + path(1) + " " + value)
+            + " . "
+            + (oneIn(3) ? pick("", "OPTIONAL ") + "{ " + value + " " + predicate() + " [] }" : "")
+            + " }";
+    List<String> projected = new ArrayList<>(List.of(key, value));
+    String head = pick("SELECT ", "SELECT DISTINCT ") + key + " " + value;
+    if (oneIn(4)) {
+      head += assignment("COUNT(*)", projected);
+      rows += " GROUP BY " + key + " " + value;
+    }
+    scope.addAll(projected);
+    return head + rows + window(projected, "");
+  }
+
+  /** A path search between any of constants, earlier variables and open ends. */
+  Drawn drawPathSearch() {
+    budget = 1 + random.nextInt(3);
+    return around(
+        () -> {
+          String before = "?from " + predicate() + " " + bind(pick(variable(), "?to")) + " . ";
+          boolean open = oneIn(3);
+          List<String> ends =
+              new ArrayList<>(List.of(pick(node(), "?from"), open ? "?open" : pick(node(), "?to")));
+          Collections.shuffle(ends, random);
+          String edge =
+              switch (random.nextInt(7)) {
+                case 0 -> "?tail " + path(2) + " ?head";
+                case 1 -> "?label " + predicate() + " ?tail, ?head";
+                case 2 -> "?tail ?property ?head FILTER(?property != " + predicate() + ")";
+                case 3 -> "?tail :p0|:p1 ?head OPTIONAL { ?head :p2 ?label }";
+                case 4 -> "GRAPH ?label { ?tail " + predicate() + " ?head }";
+                case 5 -> "?tail " + predicate() + " ?label BIND(COALESCE(?label) AS ?head)";
+                default -> "";
+              };
+          String search =
+              "SERVICE path:search { <urn:path> path:findPath "
+                  + pick("path:shortestPath", "path:allPaths", "path:distance")
+                  + " ; path:sourceNode %s ; path:destinationNode %s"
+                      .formatted(ends.getFirst(), ends.getLast())
+                  + pick("", "", " ; path:minPathLength 2")
+                  + pick("", " ; path:maxPathLength 2", " ; path:maxPathLength 3")
+                  + pick("", " ; path:bidirectional true")
+                  + (edge.contains("?label") && oneIn(2) ? " ; path:exportBinding ?label" : "")
+                  + " ; path:startNode ?tail ; path:propertyBinding ?property ; path:endNode ?head"
+                  + " ; path:pathIndex ?path ; path:resultBindingIndex ?step"
+                  + " ; path:distanceBinding ?length . "
+                  + (edge.isEmpty() ? "" : "SERVICE <urn:path> { " + edge + " }")
+                  + " }";
+          String joined =
+              switch (random.nextInt(7)) {
+                case 0 -> "OPTIONAL { " + search + " }";
+                case 1 -> "FILTER EXISTS { " + search + " }";
+                case 2 -> "{ " + search + " FILTER(?length > 1) }";
+                case 3 -> "LATERAL { " + search + " }";
+                default -> search;
+              };
+          scope.addAll(
+              List.of(
+                  "?from", "?to", "?open", "?tail", "?property", "?head", "?label", "?path",
+                  "?step", "?length"));
+          return "{ " + before + joined + (oneIn(3) ? " " + element(false) : "") + " }";
+        });
   }
 
   private Drawn around(Supplier<String> part) {

@@ -1,5 +1,6 @@
 package dev.hindsight.conformance.differential;
 
+import dev.hindsight.algebra.PathQuery;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -42,6 +43,7 @@ final class Specification implements Scope {
   private static final int MAX_ROWS = 3_000;
   private static final int MAX_CROWDED_ROWS = 40_000;
   private static final int MAX_WAYS = 600;
+  private static final int MAX_EDGES = 24;
 
   /** The case is too large to be worth judging. */
   private static final class TooLarge extends RuntimeException {}
@@ -147,6 +149,10 @@ final class Specification implements Scope {
               .flatMap(
                   triple -> match(in, List.of(it.subject(), it.predicate(), it.object()), triple));
       case Algebra.Closure it -> closure(it, in);
+      case Algebra.PathSearch it -> search(it, in);
+      case Algebra.Lateral it ->
+          evaluate(it.left(), in).stream()
+              .flatMap(row -> merge(row, evaluate(it.right(), new Context(in.triples, row))));
       case Algebra.Join it -> {
         List<int[]> rows = List.of(in.substituted);
         for (Algebra input : it.inputs()) {
@@ -212,7 +218,7 @@ final class Specification implements Scope {
         yield choices.subset(rows, Math.clamp(rows.size() - it.offset(), 0, it.limit())).stream();
       }
       case Algebra.Service it -> calls.computeIfAbsent(it, _ -> call(it, in)).stream();
-      case Algebra.Table _ -> throw new IllegalArgumentException("never drawn");
+      case Algebra.Table _, Algebra.ForEach _ -> throw new IllegalArgumentException("never drawn");
     };
   }
 
@@ -265,6 +271,66 @@ final class Specification implements Scope {
       reached.forEach(end -> pairs.add(new int[] {start, end}));
     }
     return pairs.stream().flatMap(pair -> match(in, List.of(path.subject(), path.object()), pair));
+  }
+
+  /** It finds the paths for every value that a given end might have, and leaves the rest to joins. */
+  private Stream<int[]> search(Algebra.PathSearch search, Context in) {
+    PathQuery asked = search.query();
+    List<PlainPaths.Edge> edges =
+        evaluate(search.edge(), new Context(in.triples, new int[in.substituted.length])).stream()
+            .map(
+                row ->
+                    new PlainPaths.Edge(
+                        term(row[asked.from()]),
+                        term(row[asked.to()]),
+                        asked.labels().stream().map(slot -> term(row[slot])).toList()))
+            .distinct()
+            .toList();
+    if (edges.size() > MAX_EDGES) {
+      throw new TooLarge();
+    }
+    List<Operand> places = new ArrayList<>(List.of(search.source(), search.destination()));
+    asked.outputs().forEach(output -> places.add(new Operand.Variable(output.slot())));
+    Map<List<Term>, Integer> counts = new HashMap<>();
+    List<int[]> rows = new ArrayList<>();
+    for (PlainPaths.Path path :
+        PlainPaths.find(
+            edges,
+            null,
+            null,
+            asked.kind(),
+            asked.minLength(),
+            asked.maxLength(),
+            asked.bothWays())) {
+      List<Term> series =
+          Arrays.asList(
+              asked.givenSource() ? path.source() : null,
+              asked.givenDestination() ? path.destination() : null);
+      int index = counts.merge(series, 1, Integer::sum) - 1;
+      int length = path.steps().size();
+      for (int at = 0; at < (asked.kind() == PathQuery.Kind.DISTANCE ? 1 : length); at++) {
+        PlainPaths.Edge edge = path.steps().get(at).edge();
+        List<Term> values = new ArrayList<>(path.ends());
+        for (PathQuery.Output output : asked.outputs()) {
+          values.add(
+              switch (output.field()) {
+                case START -> edge.start();
+                case END -> edge.end();
+                case LABEL -> edge.labels().get(output.label());
+                case PATH_INDEX -> Term.integer(index);
+                case EDGE_INDEX -> Term.integer(at);
+                case LENGTH -> Term.integer(length);
+              });
+        }
+        int[] bound = IntStream.range(0, values.size()).filter(i -> values.get(i) != null).toArray();
+        match(
+                in,
+                IntStream.of(bound).mapToObj(places::get).toList(),
+                IntStream.of(bound).map(i -> terms.intern(values.get(i))).toArray())
+            .forEach(rows::add);
+      }
+    }
+    return rows.stream();
   }
 
   private Stream<int[]> group(Algebra.Group group, Context in) {
@@ -399,6 +465,8 @@ final class Specification implements Scope {
       case Algebra.Join it -> it.inputs().stream().flatMap(Specification::inScope);
       case Algebra.Union it -> it.inputs().stream().flatMap(Specification::inScope);
       case Algebra.LeftJoin it -> Stream.concat(inScope(it.left()), inScope(it.right()));
+      case Algebra.Lateral it -> Stream.concat(inScope(it.left()), inScope(it.right()));
+      case Algebra.PathSearch it -> it.slots().boxed();
       case Algebra.Minus it -> inScope(it.left());
       case Algebra.Filter it -> inScope(it.input());
       case Algebra.Extend it -> Stream.concat(inScope(it.input()), Stream.of(it.slot()));
