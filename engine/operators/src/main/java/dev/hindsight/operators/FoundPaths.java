@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 
 /** The paths of one search, by length. Those of one length are in the order of their steps. */
 final class FoundPaths {
@@ -42,19 +41,16 @@ final class FoundPaths {
   /**
    * Adds the paths from a node that repeat none, by a depth-first search.
    *
-   * @param remaining the least steps from a node to the end of a path
    * @param isEnd whether a path may end at a node
    */
-  void addFrom(
-      int source,
-      PathSteps steps,
-      int minLength,
-      int maxLength,
-      IntUnaryOperator remaining,
-      IntPredicate isEnd) {
+  void addFrom(int source, PathSteps steps, int minLength, int maxLength, IntPredicate isEnd) {
     onPath.set(source);
-    for (int place = steps.first(source); place >= 0 || places.size() > 0; ) {
+    for (int place = steps.first(source); ; ) {
       edges.run.spend(1);
+      place = steps.within(place, maxLength - places.size() - 1);
+      if (place < 0 && places.size() == 0) {
+        break;
+      }
       if (place < 0) {
         place = places.get(places.size() - 1);
         places.truncate(places.size() - 1);
@@ -64,7 +60,7 @@ final class FoundPaths {
       }
       int head = PathSteps.head(edges, steps.at(place));
       int length = places.size() + 1;
-      if (onPath.get(head) || remaining.applyAsInt(head) > maxLength - length) {
+      if (onPath.get(head)) {
         place = steps.next(place);
         continue;
       }
@@ -73,7 +69,7 @@ final class FoundPaths {
       if (length >= minLength && isEnd.test(head)) {
         add(steps);
       }
-      place = length < maxLength ? steps.first(head) : -1;
+      place = steps.first(head);
     }
     onPath.clear(source);
   }

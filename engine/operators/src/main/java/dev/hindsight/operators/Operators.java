@@ -1,11 +1,11 @@
 package dev.hindsight.operators;
 
-import dev.hindsight.core.Terms;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.PackedRows;
+import dev.hindsight.core.Terms;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -183,8 +183,11 @@ public final class Operators {
     return (run, input, sink) -> {
       for (Batch rows : input.partition(new int[] {slot})) {
         run.spend(EXPRESSION_EFFORT);
-        if (rows.value(slot, 0) != Terms.UNBOUND && !run.withParameter(
-            parameter, run.terms().term(rows.value(slot, 0)), () -> body.run(run, rows, sink))) {
+        if (rows.value(slot, 0) != Terms.UNBOUND
+            && !run.withParameter(
+                parameter,
+                run.terms().term(rows.value(slot, 0)),
+                () -> body.run(run, rows, sink))) {
           return false;
         }
       }

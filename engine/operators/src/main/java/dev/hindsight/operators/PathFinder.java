@@ -4,6 +4,7 @@ import dev.hindsight.algebra.PathQuery;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 
 /**
  * One path search, between two nodes or from one of them to any other.
@@ -131,7 +132,8 @@ final class PathFinder {
       long ahead = forward.cost();
       long behind = backward.cost();
       SearchLevels cheaper = ahead <= behind ? forward : backward;
-      if (cheaper.advance(Math.max(2L * edges.run.batchRows(), PATIENCE * Math.max(ahead, behind)))) {
+      if (cheaper.advance(
+          Math.max(2L * edges.run.batchRows(), PATIENCE * Math.max(ahead, behind)))) {
         return cheaper;
       }
     }
@@ -153,9 +155,10 @@ final class PathFinder {
         sorted(
             step ->
                 !onlyShortest
-                    || levels.distance(head(step)) - levels.distance(tail(step)) == outward);
+                    || levels.distance(head(step)) - levels.distance(tail(step)) == outward,
+            source == ANY ? levels::distance : _ -> 0);
     if (source != ANY) {
-      found.addFrom(source, steps, query.minLength(), query.maxLength(), _ -> 0, _ -> true);
+      found.addFrom(source, steps, query.minLength(), query.maxLength(), _ -> true);
       return;
     }
     BookedInts sources = steps.tails();
@@ -165,7 +168,6 @@ final class PathFinder {
           steps,
           query.minLength(),
           query.maxLength(),
-          levels::distance,
           node -> node == destination);
     }
   }
@@ -184,14 +186,9 @@ final class PathFinder {
             step ->
                 before.get(tail(step)) > 0
                     && after.get(head(step)) > 0
-                    && before.get(tail(step)) + after.get(head(step)) - 1 <= maxLength);
-    found.addFrom(
-        source,
-        steps,
-        minLength,
-        maxLength,
-        node -> after.get(node) - 1,
-        node -> node == destination);
+                    && before.get(tail(step)) + after.get(head(step)) - 1 <= maxLength,
+            node -> after.get(node) - 1);
+    found.addFrom(source, steps, minLength, maxLength, node -> node == destination);
   }
 
   /**
@@ -229,7 +226,7 @@ final class PathFinder {
     return depths;
   }
 
-  private PathSteps sorted(IntPredicate isUseful) {
+  private PathSteps sorted(IntPredicate isUseful, IntUnaryOperator remaining) {
     BookedInts useful = memory.list();
     forEachStep(
         step -> {
@@ -237,7 +234,7 @@ final class PathFinder {
             useful.add(step);
           }
         });
-    return new PathSteps(edges, query.labels().size(), useful, memory);
+    return new PathSteps(edges, query.labels().size(), useful, remaining, memory);
   }
 
   /** Those that have been read, but none that enters the source or leaves the destination. */

@@ -37,7 +37,8 @@ final class PathRows {
 
   /** The ends are those that the search was given. */
   boolean addAll(FoundPaths paths, int source, int destination, BookedInts.Booking memory) {
-    boolean numbersByPair = source == PathFinder.ANY ? query.givenSource() : query.givenDestination();
+    boolean numbersByPair =
+        source == PathFinder.ANY ? query.givenSource() : query.givenDestination();
     // By the node at the end that was open: the length of its shortest paths, and their number.
     BookedInts shortest = memory.list();
     BookedInts counts = memory.list();

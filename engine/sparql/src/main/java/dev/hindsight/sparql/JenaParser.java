@@ -1,7 +1,5 @@
 package dev.hindsight.sparql;
 
-import org.apache.jena.sparql.syntax.ElementLateral;
-import org.apache.jena.sparql.syntax.ElementOptional;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -29,6 +27,8 @@ import org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11;
 import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
 import org.apache.jena.sparql.modify.UpdateRequestSink;
 import org.apache.jena.sparql.syntax.ElementGroup;
+import org.apache.jena.sparql.syntax.ElementLateral;
+import org.apache.jena.sparql.syntax.ElementOptional;
 import org.apache.jena.sparql.syntax.ElementService;
 import org.apache.jena.sys.JenaSystem;
 import org.apache.jena.update.UpdateRequest;

@@ -17,7 +17,9 @@ import org.apache.jena.sparql.syntax.ElementOptional;
 import org.apache.jena.sparql.syntax.ElementSubQuery;
 import org.apache.jena.sparql.syntax.ElementUnion;
 
-/** The rule of SEP-0006 that a LATERAL may not assign a variable that its left side has in scope. */
+/**
+ * The rule of SEP-0006 that a LATERAL may not assign a variable that its left side has in scope.
+ */
 final class LateralScopes {
   private LateralScopes() {}
 

@@ -178,7 +178,8 @@ final class PathSearches {
       case "allPaths" -> PathQuery.Kind.ALL;
       case "distance" -> PathQuery.Kind.DISTANCE;
       case null, default ->
-          throw refusal("needs path:findPath with path:shortestPath, path:allPaths or path:distance");
+          throw refusal(
+              "needs path:findPath with path:shortestPath, path:allPaths or path:distance");
     };
   }
 
@@ -218,7 +219,8 @@ final class PathSearches {
   private List<Var> labels(Var start, Var property, Var end) {
     List<Var> inPattern = new ArrayList<>(names.bindings().free(Patterns.inScope(edge)));
     for (Var variable : exported) {
-      require(inPattern.contains(variable), "exports " + variable + ", which its edge pattern lacks");
+      require(
+          inPattern.contains(variable), "exports " + variable + ", which its edge pattern lacks");
     }
     inPattern.sort(Comparator.comparing(Var::getVarName));
     Set<Var> labels = new LinkedHashSet<>();
@@ -328,7 +330,8 @@ final class PathSearches {
       return null;
     }
     Node node = names.bindings().writtenIn(written);
-    require(!node.isVariable(), "needs a constant for path:" + setting + ", written out or as $NAME");
+    require(
+        !node.isVariable(), "needs a constant for path:" + setting + ", written out or as $NAME");
     return Nodes.term(node);
   }
 

@@ -56,7 +56,8 @@ final class QueryTemplate {
 
   /**
    * The query with these terms, indexed by hole. Null if one equals a parameter from the rest of
-   * the text, since the two would then be one parameter of another shape. Null too if one turns a SERVICE into a path search.
+   * the text, since the two would then be one parameter of another shape. Null too if one turns a
+   * SERVICE into a path search.
    */
   @Nullable ParsedQuery fill(Term[] terms) {
     Term[] parameters = marked.parameters().clone();

@@ -118,7 +118,9 @@ final class Rewriting {
           new Algebra.Lateral(operand.apply(it.left()), operand.apply(it.right()));
       case Algebra.ForEach it ->
           new Algebra.ForEach(
-              it.slot(), (Operand.Parameter) value.apply(it.parameter()), operand.apply(it.input()));
+              it.slot(),
+              (Operand.Parameter) value.apply(it.parameter()),
+              operand.apply(it.input()));
       case Algebra.Join it -> new Algebra.Join(each(it.inputs(), operand));
       case Algebra.Union it -> new Algebra.Union(each(it.inputs(), operand));
       case Algebra.LeftJoin it ->

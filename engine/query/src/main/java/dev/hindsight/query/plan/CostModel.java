@@ -1,7 +1,7 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.algebra.PathQuery;
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.PathQuery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.function.BiFunction;
 
 /**
- * The pattern of an EXISTS or a LATERAL. An outer variable is substituted only in the rows that bind it, so
- * where that makes a difference, the pattern is planned both with it and without.
+ * The pattern of an EXISTS or a LATERAL. An outer variable is substituted only in the rows that
+ * bind it, so where that makes a difference, the pattern is planned both with it and without.
  */
 final class ExistsCases {
   /** Each such variable doubles the pattern. A shape that grows past this is refused. */
@@ -70,7 +70,11 @@ final class ExistsCases {
           new Operation.Test(bound ? isBound : new Expression.Call("!", List.of(isBound))),
           bound ? Variables.bound(slot) : Variables.reading(slot),
           Variables.NONE);
-      Block rest = cases(pattern, unsure.minus(slot), bound ? context.substituting(slot, context.existence()) : context);
+      Block rest =
+          cases(
+              pattern,
+              unsure.minus(slot),
+              bound ? context.substituting(slot, context.existence()) : context);
       branch.addDependent(new Operation.Union(List.of(rest)), analysis.of(pattern), slot);
       branches.add(branch.finish());
     }

@@ -22,9 +22,9 @@ import java.util.stream.Stream;
  * </pre>
  *
  * <p>Each piece that it returns binds the column in every solution. GRAPH is left around triples,
- * closures and the empty group. It also stays around a LIMIT, which counts in each graph, around a search or a LATERAL, and
- * around a MINUS whose sides may share no other variable. Those run once in each graph that can
- * match.
+ * closures and the empty group. It also stays around a LIMIT, which counts in each graph, around a
+ * search or a LATERAL, and around a MINUS whose sides may share no other variable. Those run once
+ * in each graph that can match.
  */
 final class GraphColumn {
   private final ShapeNumbers numbering;
@@ -77,7 +77,12 @@ final class GraphColumn {
       return joined(List.of(algebra));
     }
     return switch (algebra) {
-      case Algebra.Triple _, Algebra.Graph _, Algebra.PathSearch _, Algebra.Lateral _, Algebra.ForEach _ -> leaf(algebra);
+      case Algebra.Triple _,
+          Algebra.Graph _,
+          Algebra.PathSearch _,
+          Algebra.Lateral _,
+          Algebra.ForEach _ ->
+          leaf(algebra);
       case Algebra.Closure _ -> joined(List.of(algebra));
       case Algebra.Join(var inputs) -> joined(inputs);
       case Algebra.Union(var inputs) ->
@@ -229,7 +234,8 @@ final class GraphColumn {
   private boolean onlyJoinsColumn(Algebra algebra) {
     boolean hidden =
         switch (algebra) {
-          case Algebra.Closure _, Algebra.PathSearch _, Algebra.Lateral _ -> analysis.of(algebra).mentioned().has(column);
+          case Algebra.Closure _, Algebra.PathSearch _, Algebra.Lateral _ ->
+              analysis.of(algebra).mentioned().has(column);
           case Algebra.LeftJoin _, Algebra.Minus _, Algebra.Filter _, Algebra.Extend _ ->
               analysis.added(algebra).mentioned().has(column) && mayLack(algebra);
           case Algebra.Project(_, var slots) -> slots.contains(column.slot()) && mayLack(algebra);

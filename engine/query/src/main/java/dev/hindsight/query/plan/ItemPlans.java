@@ -1,15 +1,15 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.operators.PathSearchOperator;
-import dev.hindsight.algebra.PathQuery;
 import static dev.hindsight.operators.Plan.Stage.uncounted;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.PathQuery;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.operators.Operators;
+import dev.hindsight.operators.PathSearchOperator;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.Shortcut;
 import java.util.HashSet;
@@ -104,7 +104,8 @@ final class ItemPlans {
       }
       case Operation.Values(var table, _) ->
           new Plan.External(Operators.table((Algebra.Table) table));
-      case Operation.Subquery subquery -> subqueries.joined(item, subquery, method, bound, demand, isInExists());
+      case Operation.Subquery subquery ->
+          subqueries.joined(item, subquery, method, bound, demand, isInExists());
       case Operation.Service(var service) -> subqueries.service(item, service, bound, demand);
       case Operation.GraphNames(int slot, Block probe, Block scan) -> {
         Plan exists =

@@ -162,8 +162,7 @@ final class Normalizer {
     return endpoints.isEmpty()
         || IntStream.range(0, waiting.size())
             .noneMatch(
-                other ->
-                    other != at && offers(analysis.of(waiting.get(other))).meets(endpoints));
+                other -> other != at && offers(analysis.of(waiting.get(other))).meets(endpoints));
   }
 
   /** A path search gives no values to an end that it is itself given. */

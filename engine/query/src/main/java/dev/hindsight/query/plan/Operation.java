@@ -112,7 +112,9 @@ sealed interface Operation
    */
   record GraphNames(int slot, Block probe, Block scan) implements Operation {}
 
-  /** Runs a body for each value in a slot: a graph, or words to find. It reads that as a parameter. */
+  /**
+   * Runs a body for each value in a slot: a graph, or words to find. It reads that as a parameter.
+   */
   record ForEach(int slot, int parameter, Block body) implements Operation {}
 
   default List<Block> blocks() {

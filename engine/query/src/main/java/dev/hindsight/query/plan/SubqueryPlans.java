@@ -1,8 +1,8 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.operators.KeyedWindowOperator;
-import dev.hindsight.operators.KeyedOrderOperator;
 import dev.hindsight.algebra.Algebra;
+import dev.hindsight.operators.KeyedOrderOperator;
+import dev.hindsight.operators.KeyedWindowOperator;
 import dev.hindsight.operators.OnceOperator;
 import dev.hindsight.operators.Plan;
 import java.util.List;

@@ -1,10 +1,10 @@
 package dev.hindsight.query.plan;
 
-import dev.hindsight.algebra.PathQuery;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.PathQuery;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -154,7 +154,8 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
                   query.givenSource() ? search.source() : null,
                   query.givenDestination() ? search.destination() : null));
         }
-        case Algebra.ForEach(int slot, _, var input) -> of(input).join(needing(Slots.NONE.with(slot)));
+        case Algebra.ForEach(int slot, _, var input) ->
+            of(input).join(needing(Slots.NONE.with(slot)));
         case Algebra.Lateral(var left, _) -> of(left).join(added(algebra));
         case Algebra.Join(var inputs) -> {
           Variables all = NONE;

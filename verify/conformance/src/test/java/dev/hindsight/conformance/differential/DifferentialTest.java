@@ -1,8 +1,8 @@
 package dev.hindsight.conformance.differential;
 
-import dev.hindsight.core.HindsightException;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.Query;
@@ -303,7 +303,8 @@ class DifferentialTest {
       return;
     }
     tally("cases").increment();
-    tally(query.isExtended() ? "extended, with rows" : "with rows").add(specified.isEmpty() ? 0 : 1);
+    tally(query.isExtended() ? "extended, with rows" : "with rows")
+        .add(specified.isEmpty() ? 0 : 1);
     String expected = query.outcome(() -> specified);
     for (int plan = 0; plan < PLANS_PER_QUERY; plan++) {
       String actual = query.outcome(() -> federation.select(parsed, plans));

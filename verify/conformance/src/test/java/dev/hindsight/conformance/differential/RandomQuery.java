@@ -21,7 +21,9 @@ final class RandomQuery {
     String text() {
       return "PREFIX : <urn:x:> "
           + (body.contains("path:") ? "PREFIX path: <http://www.ontotext.com/path#> " : "")
-          + head + from + body;
+          + head
+          + from
+          + body;
     }
 
     /** Whether it goes beyond SPARQL 1.1, which is all that the judges are asked. */
@@ -272,8 +274,16 @@ final class RandomQuery {
               };
           scope.addAll(
               List.of(
-                  "?from", "?to", "?open", "?tail", "?property", "?head", "?label", "?path",
-                  "?step", "?length"));
+                  "?from",
+                  "?to",
+                  "?open",
+                  "?tail",
+                  "?property",
+                  "?head",
+                  "?label",
+                  "?path",
+                  "?step",
+                  "?length"));
           return "{ " + before + joined + (oneIn(3) ? " " + element(false) : "") + " }";
         });
   }

@@ -1,10 +1,10 @@
 package dev.hindsight.conformance.differential;
 
-import dev.hindsight.algebra.PathQuery;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.PathQuery;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.core.TermTable;
@@ -273,7 +273,9 @@ final class Specification implements Scope {
     return pairs.stream().flatMap(pair -> match(in, List.of(path.subject(), path.object()), pair));
   }
 
-  /** It finds the paths for every value that a given end might have, and leaves the rest to joins. */
+  /**
+   * It finds the paths for every value that a given end might have, and leaves the rest to joins.
+   */
   private Stream<int[]> search(Algebra.PathSearch search, Context in) {
     PathQuery asked = search.query();
     List<PlainPaths.Edge> edges =
@@ -322,7 +324,8 @@ final class Specification implements Scope {
                 case LENGTH -> Term.integer(length);
               });
         }
-        int[] bound = IntStream.range(0, values.size()).filter(i -> values.get(i) != null).toArray();
+        int[] bound =
+            IntStream.range(0, values.size()).filter(i -> values.get(i) != null).toArray();
         match(
                 in,
                 IntStream.of(bound).mapToObj(places::get).toList(),
