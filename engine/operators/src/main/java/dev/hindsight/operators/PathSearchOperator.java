@@ -74,7 +74,7 @@ public final class PathSearchOperator implements Operator {
       PathFinder finder = new PathFinder(edges, query, source, destination, memory);
       PathRows found = new PathRows(edges, search, rows, sink);
       boolean wanted =
-          query.kind() == PathQuery.Kind.DISTANCE && query.minLength() == 1
+          (query.kind() == PathQuery.Kind.DISTANCE && query.minLength() == 1)
               ? finder.distances(found::addDistance)
               : found.addAll(finder.paths(), source, destination, memory);
       return wanted && found.flush();

@@ -136,7 +136,8 @@ final class PathSearches {
       case ElementPathBlock block -> {
         ElementPathBlock others = new ElementPathBlock();
         for (TriplePath triple : block.getPattern()) {
-          if (triple.isTriple() && nameOf(triple.getPredicate()) instanceof String name) {
+          String name = triple.isTriple() ? nameOf(triple.getPredicate()) : null;
+          if (name != null) {
             subjects.add(triple.getSubject());
             set(name, triple.getObject());
           } else {
