@@ -172,7 +172,7 @@ public final class Operators {
               });
           return sink.accept(new Batch(columns, cells[0] / slots.length));
         };
-    return new HashJoinOperator(rows, slots);
+    return new TableOperator(table.rows(), slots, new HashJoinOperator(rows, slots));
   }
 
   private static Operator minus(HashJoinOperator right) {

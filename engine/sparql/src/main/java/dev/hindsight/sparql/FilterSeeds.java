@@ -83,7 +83,10 @@ final class FilterSeeds {
   private Algebra values(Choice choice) {
     List<Operand.Parameter> constants = List.copyOf(choice.constants);
     if (!choice.spelled) {
-      return table(choice.variable, constants);
+      Algebra rows = table(choice.variable, constants);
+      return names.isMerging() && constants.size() > 1
+          ? new Algebra.Distinct(new Algebra.Project(rows, List.of(choice.variable.slot())))
+          : rows;
     }
     Operand.Variable text = new Operand.Variable(names.freshSlot());
     Expression spelling = new Expression.Call("str", List.of(choice.variable));

@@ -33,6 +33,7 @@ final class Names {
     Bindings bindings = new Bindings(Map.of());
     int slots;
     boolean remote;
+    boolean merging;
 
     int freshSlot() {
       SizeLimit.VARIABLES.check(slots + 1);
@@ -53,6 +54,16 @@ final class Names {
     Names names = new Names();
     names.query.remote = true;
     return names;
+  }
+
+  /** For a query whose different constants may yet turn out to be the same. */
+  Names merging(boolean merging) {
+    query.merging = merging;
+    return this;
+  }
+
+  boolean isMerging() {
+    return query.merging;
   }
 
   boolean isRemote() {

@@ -22,6 +22,11 @@ public record ParsedQuery(
     List<TemplateTriple> template,
     List<Term> described,
     Dataset dataset) {
+  /** The same query with an equivalent shape, whose outputs are in the same order. */
+  public ParsedQuery with(Shape other, Term[] itsParameters) {
+    return new ParsedQuery(other, itsParameters, form, variables, template, described, dataset);
+  }
+
   /** The query forms. */
   public enum Form {
     SELECT,

@@ -37,7 +37,7 @@ import org.apache.jena.sparql.syntax.PatternVars;
 import org.jspecify.annotations.Nullable;
 
 /** Translates graph patterns, as section 18.2.2 of SPARQL 1.1 Query does. */
-final class Patterns {
+public final class Patterns {
   /** A VALUES block with more rows is padded, so that blocks of similar length share a shape. */
   static final int MAX_EXACT_ROWS = 16;
 
@@ -50,7 +50,7 @@ final class Patterns {
     this.names = names;
   }
 
-  static Algebra join(List<Algebra> inputs) {
+  public static Algebra join(List<Algebra> inputs) {
     List<Algebra> flat = new ArrayList<>();
     for (Algebra input : inputs) {
       flat.addAll(input instanceof Algebra.Join(List<Algebra> nested) ? nested : List.of(input));
@@ -59,7 +59,7 @@ final class Patterns {
     return flat.size() == 1 ? flat.getFirst() : new Algebra.Join(flat);
   }
 
-  static Algebra union(List<Algebra> inputs) {
+  public static Algebra union(List<Algebra> inputs) {
     List<Algebra> flat = new ArrayList<>();
     for (Algebra input : inputs) {
       flat.addAll(input instanceof Algebra.Union(List<Algebra> nested) ? nested : List.of(input));

@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import java.util.function.IntUnaryOperator;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -58,6 +59,11 @@ public final class Queries {
     return query.bindings().isEmpty() ? parse(query.text(), query.base()) : BOUND.parse(query);
   }
 
+  /** The same for a query whose different constants may yet be taken for the same. */
+  public static ParsedQuery parseForMerging(QueryText query) {
+    return translate(query, true).checked();
+  }
+
   /** The SELECT of the named variables, in that order, from an update's WHERE clause. */
   public static ParsedQuery select(Element where, List<String> variables) {
     return selection(where, variables, new Names()).checked();
@@ -81,6 +87,22 @@ public final class Queries {
   /** From what plans call the query's variables and constants, ?v0 and $1, to its own words. */
   public static Map<String, String> namesIn(QueryText query) {
     return namesIn(translate(query.text(), query.base(), new Bindings(query.bindings())));
+  }
+
+  /**
+   * The same for a query that was rewritten.
+   *
+   * @param slots the new slot of each of the text's own, or -1
+   */
+  public static Map<String, String> namesIn(
+      QueryText query, boolean merging, ParsedQuery rewritten, IntUnaryOperator slots) {
+    Map<Integer, String> slotNames = new HashMap<>();
+    translate(query, merging)
+        .slotNames()
+        .forEach(
+            (slot, name) -> slotNames.put(slots.applyAsInt(slot), name));
+    slotNames.remove(-1);
+    return namesIn(new Translation(rewritten, List.of(), slotNames));
   }
 
   /** The same for what {@link #select} makes. */
@@ -150,16 +172,24 @@ public final class Queries {
     return withRoomForChains(() -> Translator.translate(JenaParser.parse(text, base)));
   }
 
+  private static Translation translate(QueryText query, boolean merging) {
+    return translate(query.text(), query.base(), new Bindings(query.bindings()), merging);
+  }
+
   static Translation translate(String text, String base, Bindings bindings) {
+    return translate(text, base, bindings, false);
+  }
+
+  private static Translation translate(String text, String base, Bindings bindings, boolean merging) {
     return withRoomForChains(
         () ->
             Translator.translate(
                 JenaParser.parse(withoutByteOrderMark(text), base, bindings),
-                new Names().binding(bindings)));
+                new Names().binding(bindings).merging(merging)));
   }
 
   /** A chain within the limits must not depend on the caller's stack. The work may run twice. */
-  private static Translation withRoomForChains(Supplier<Translation> work) {
+  public static <T> T withRoomForChains(Supplier<T> work) {
     try {
       return work.get();
     } catch (StackOverflowError _) {

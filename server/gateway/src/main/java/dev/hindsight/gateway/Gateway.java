@@ -1,5 +1,6 @@
 package dev.hindsight.gateway;
 
+import dev.hindsight.gateway.reasoning.Reasoner;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -217,12 +218,15 @@ public final class Gateway implements AutoCloseable {
     StatusBoard sources =
         new StatusBoard(
             network, gateways, settings.auditFile().resolveSibling(network.self() + ".sources"));
+    AgeGate ages = new AgeGate(views, sources);
+    Reasoner reasoner = new Reasoner(ages, ages::check, results, settings.copies()::uncopiedStores);
     Backend backend =
         new Backend(
             ledger,
             past,
             new HandoverLease(ledger),
-            new AgeGate(views, sources),
+            ages,
+            reasoner,
             copies,
             served,
             views::predictedMicros,
@@ -274,6 +278,7 @@ public final class Gateway implements AutoCloseable {
               all.putAll(results.metrics());
               all.putAll(views.metrics());
               all.putAll(waits.metrics());
+              all.putAll(reasoner.metrics());
               all.putAll(sources.metrics(ledger.latest()));
               all.put("hindsight_key_filter_bytes", engine.keyFilters().bytesHeld());
               all.put("hindsight_audit_lost_lines_total", audit.lost());

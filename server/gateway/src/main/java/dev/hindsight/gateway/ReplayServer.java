@@ -83,6 +83,7 @@ final class ReplayServer implements ReplayTarget {
             real.past(),
             real.handover(),
             views,
+            real.reasoner(),
             real.copy(),
             new ServedCounts(),
             views::predictedMicros,

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.catalog.SchemaGraphs;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.QuerySettings;
@@ -47,6 +48,7 @@ public final class LastingSettings {
                         REVOKED_PREFIX,
                         ShardingSettings.PREFIX,
                         QuerySettings.PREFIX,
+SchemaGraphs.SETTING,
                         Standby.SETTING)
                     .anyMatch(setting.key()::startsWith));
   }

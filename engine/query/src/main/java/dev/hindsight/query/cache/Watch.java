@@ -14,7 +14,7 @@ public final class Watch {
   private final Dependence dependence;
   private final long @Nullable [] regions;
   private final long stores;
-  private final boolean dependsOnDataAlone;
+  private boolean dependsOnDataAlone;
   private Summary summary;
   private long version;
 
@@ -38,6 +38,12 @@ public final class Watch {
   /** False if the answer may change with no write, as by {@code NOW()} or {@code SERVICE}. */
   public boolean dependsOnDataAlone() {
     return dependsOnDataAlone;
+  }
+
+  /** Notes that the answer may change with no write, and returns this. */
+  public Watch andOnMoreThanData() {
+    dependsOnDataAlone = false;
+    return this;
   }
 
   /** Whether no write up to a later catalog can have changed the answer. */

@@ -1,5 +1,11 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.SchemaGraphs;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.rdf.TermRules;
+import dev.hindsight.core.Term;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
@@ -26,6 +32,13 @@ final class TrustCommands {
   static final class Set extends ChangeCommand {
     @Mixin SettingsOptions options = new SettingsOptions();
 
+    @Option(
+        names = "--schema",
+        paramLabel = "GRAPH",
+        description =
+            "A graph of the schema for reasoning. Repeatable. With none, every graph counts.")
+    @Nullable List<String> schema;
+
     @Override
     void change(Reconfiguration reconfiguration) throws IOException {
       LocalCluster cluster = reconfiguration.cluster();
@@ -33,7 +46,13 @@ final class TrustCommands {
       Settings former = cluster.config().settings();
       // This also refuses bad options before any is published.
       boolean needRestart = options.needRestart(former);
+      List<Term> graphs =
+          PolicyOptions.replacing(List.of(), schema).stream().map(TermRules::iri).toList();
       cluster.reconfigure(present -> options.publishedOver(present, reconfiguration));
+      if (schema != null) {
+        Fiber.await(reconfiguration.operator().ledger().amend(SchemaGraphs.asSetting(graphs)));
+        System.out.println("Reasoning follows this schema from the next query on.");
+      }
       Settings next = cluster.config().settings();
       System.out.println("Every gateway follows these origins, addresses, proxies and sign-on.");
       if (!next.balancers().equals(former.balancers()) && !cluster.isLocal()) {

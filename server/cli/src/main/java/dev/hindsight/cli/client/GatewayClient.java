@@ -119,8 +119,8 @@ public final class GatewayClient implements AutoCloseable {
     StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
     for (int i = 0; i < namesAndValues.length; i += 2) {
       Object value = namesAndValues[i + 1];
-      if (value != null) {
-        query.add(namesAndValues[i] + "=" + escape(value.toString()));
+      for (Object each : value instanceof List<?> all ? all : Stream.ofNullable(value).toList()) {
+        query.add(namesAndValues[i] + "=" + escape(each.toString()));
       }
     }
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url() + path + query));

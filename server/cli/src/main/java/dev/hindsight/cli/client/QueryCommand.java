@@ -67,6 +67,13 @@ public final class QueryCommand implements Callable<Integer> {
               query
                   .request(client, "/sparql", false)
                   .header("Accept", format == null ? PLAIN : format.accept));
+      response
+          .headers()
+          .firstValue("Hindsight-Unused-Axioms")
+          .ifPresent(
+              count ->
+                  System.err.println(
+                      "Reasoning did not use " + count + " of the schema's axioms; explain lists them."));
       String type = response.headers().firstValue("Content-Type").orElse("");
       boolean asTable = format == null ? Progress.onTerminal() : format == Format.TABLE;
       try (InputStream body = new BufferedInputStream(response.body())) {

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.client;
 
+import java.util.List;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,15 @@ final class QueryOptions {
       description = "Use no serving copy: ask the stores.")
   @Nullable String copies;
 
+  @Option(names = "--reasoning", description = "Answer over the triples that the schema entails.")
+  boolean reasoning;
+
+  @Option(
+      names = "--same-as",
+      paramLabel = "GRAPH",
+      description = "Take the ids that this graph's owl:sameAs triples link for one. Repeatable.")
+  List<String> sameAs = List.of();
+
   HttpRequest.Builder request(GatewayClient client, String path, boolean analyze)
       throws IOException {
     return client
@@ -34,6 +44,10 @@ final class QueryOptions {
             cache,
             "copies",
             copies,
+            "reasoning",
+            reasoning ? true : null,
+            "sameAs",
+            sameAs,
             "timeout",
             text.timeout,
             "analyze",

@@ -24,7 +24,8 @@ public final class Origins {
   /** No answer allows credentials, so the star covers any header. Old browsers need the names. */
   private static final String EXPOSED =
       "Hindsight-Version, Hindsight-Era, Hindsight-Served, Hindsight-Shape, Hindsight-Plan,"
-          + " Hindsight-Plan-Source, Retry-After, Location, ETag, Preference-Applied, *";
+          + " Hindsight-Plan-Source, Retry-After, Location, ETag, Preference-Applied,"
+ + " Hindsight-Unused-Axioms, *";
 
   private final Set<String> allowed;
   private final boolean open;

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.gateway.reasoning.Reasoner;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.admission.Admission;
@@ -26,6 +27,7 @@ public record Backend(
     PastCatalogs past,
     HandoverLease handover,
     QueryRunner runner,
+    Reasoner reasoner,
     ServingCopy copy,
     ServedCounts served,
     ToDoubleFunction<Query> predictedMicros,

@@ -400,6 +400,7 @@ public final class Call implements AutoCloseable {
     if (loggedIfSlow && Time.nanos() - exchange.arrivalNanos() > SlowCalls.SLOW_NANOS) {
       backend.running().slow().add(this, text);
     }
+    queries.close();
     job.close();
   }
 }

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.sparql.reasoning.Entailment;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Term;
@@ -18,6 +19,9 @@ public final class CallQueries {
   private final Call call;
   private volatile String shape = "";
   private volatile @Nullable Catalog queried;
+
+  private Entailment entailment = Entailment.NONE;
+  private @Nullable CallRules rules;
 
   CallQueries(Call call) {
     this.call = call;
@@ -60,7 +64,7 @@ public final class CallQueries {
   /** The query on the last known catalog, if {@link CallJob#hasSlowBacklog} asks for that. */
   private @Nullable Query beforeSnapshot(ParsedQuery parsed, Dataset dataset) {
     Catalog known = call.job().hasSlowBacklog() ? call.backend().ledger().latest() : null;
-    if (known == null || !call.scope().equals(ReadScope.WHOLE)) {
+    if (known == null || !call.scope().equals(ReadScope.WHOLE) || rules != null) {
       return null;
     }
     name(parsed);
@@ -76,11 +80,52 @@ public final class CallQueries {
 
   /** The query as this caller may run it, on this call's snapshot. */
   public Query query(ParsedQuery parsed, Dataset dataset, @Nullable Transaction transaction) {
-    name(parsed);
+    ParsedQuery entailed = entailed(parsed, dataset);
+    name(entailed);
     long stores = call.readStores();
     Catalog read = call.readCatalog();
     queried = read;
-    return query(parsed, dataset, transaction, read, stores);
+    return query(entailed, dataset, transaction, read, stores);
+  }
+
+  /** Has all its queries read the triples that are entailed. */
+  public void entail(Entailment asked) {
+    close();
+    entailment = asked;
+    rules = asked.isNone() ? null : new CallRules(call, asked);
+  }
+
+  public Entailment entailment() {
+    return entailment;
+  }
+
+  /** Null unless the call asks for reasoning or identity. */
+  public @Nullable CallRules rules() {
+    return rules;
+  }
+
+  /** The query that is run for one, at this call's snapshot. */
+  public ParsedQuery entailed(ParsedQuery parsed, Dataset dataset) {
+    if (rules == null) {
+      return parsed;
+    }
+    ParsedQuery entailed = rules.rewriting(parsed, dataset).applyTo(parsed);
+    if (shape.equals(parsed.shape().id())) {
+      shape = entailed.shape().id();
+    }
+    return entailed;
+  }
+
+  void close() {
+    if (rules != null) {
+      rules.close();
+    }
+  }
+
+  ServingCopy copy() {
+    return call.parameters().chooses("copies", "on", "off")
+        ? ServingCopy.NONE
+        : call.backend().copy();
   }
 
   private Query query(
@@ -89,6 +134,7 @@ public final class CallQueries {
       @Nullable Transaction transaction,
       Catalog read,
       long stores) {
+    ServingCopy copy = copy();
     return new Query(
         parsed.shape(),
         parsed.parameters(),
@@ -100,9 +146,7 @@ public final class CallQueries {
         !call.parameters().chooses("cache", "on", "off") && transaction == null,
         transaction,
         null,
-        call.parameters().chooses("copies", "on", "off") || transaction != null
-            ? ServingCopy.NONE
-            : call.backend().copy(),
+        transaction != null ? ServingCopy.NONE : copy,
         call.job());
   }
 

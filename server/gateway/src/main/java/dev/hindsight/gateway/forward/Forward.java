@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.forward;
 
+import dev.hindsight.sparql.reasoning.Entailment;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -12,6 +13,8 @@ import dev.hindsight.sparql.QueryText;
  * @param stores the mask of those that it reads
  * @param stamp the {@link RightsStamp} of the catalog that said so
  * @param senderCovers whether the sender's own copy could answer it
+ * @param entailment sent only if there is any, which needs level 3
+ * @param readable with an entailment, the mask of all stores that its caller may read
  */
 record Forward(
     QueryText text,
@@ -22,7 +25,9 @@ record Forward(
     Sender client,
     boolean baseline,
     boolean cache,
-    boolean senderCovers) {
+    boolean senderCovers,
+    Entailment entailment,
+    long readable) {
 
   /**
    * The client, as the holder's admission needs it.
@@ -65,7 +70,7 @@ record Forward(
 
   Encoder encode(Encoder out) {
     dataset.encode(text.encode(out));
-    return out.signed(version)
+    out.signed(version)
         .signed(stores)
         .bytes(stamp)
         .signed(client.key)
@@ -74,6 +79,7 @@ record Forward(
         .bool(baseline)
         .bool(cache)
         .bool(senderCovers);
+    return entailment.isNone() ? out : entailment.encode(out).signed(readable);
   }
 
   static Forward decode(Decoder in) {
@@ -86,6 +92,8 @@ record Forward(
         new Sender((int) in.signed(), in.string(), Double.longBitsToDouble(in.fixed())),
         in.bool(),
         in.bool(),
-        in.bool());
+        in.bool(),
+        in.hasMore() ? Entailment.decode(in) : Entailment.NONE,
+        in.hasMore() ? in.signed() : 0);
   }
 }

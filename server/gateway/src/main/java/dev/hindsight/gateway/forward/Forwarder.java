@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.forward;
 
+import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.core.Release;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -158,12 +160,18 @@ public final class Forwarder {
     // A gateway that is behind the feed could only refuse the query.
     Coverage own =
         (backend.ledger().isBehind() ? ServingCopy.NONE : backend.copy()).at(known).coverage();
-    if ((known.layout().allStores() & ~own.stores(null)) == 0
-        && !demands.isNearlyFull()
-        && !panels.mayInclude(parsed.shape())) {
+    boolean entails = !call.queries().entailment().isNone();
+    if (entails && backend.network().level() < Release.THIRD_LEVEL) {
       return null;
     }
-    Asked asked = new Asked(kind, call, text, parsed, dataset);
+    // The holder rewrites it anew, at its own snapshot.
+    ParsedQuery run = call.queries().entailed(parsed, dataset);
+    if ((known.layout().allStores() & ~own.stores(null)) == 0
+        && !demands.isNearlyFull()
+        && !panels.mayInclude(run.shape())) {
+      return null;
+    }
+    Asked asked = new Asked(kind, call, text, run, dataset);
     Reply reply = asked.on(known, own);
     if (reply != null
         && reply.version > known.version()
@@ -192,11 +200,11 @@ public final class Forwarder {
     }
 
     @Nullable Reply on(Catalog known, Coverage own) {
+      Rights rights;
       long stores;
       try {
-        stores =
-            call.scope()
-                .stores(backend.callers().rights(call.caller(), () -> known), known.layout());
+        rights = backend.callers().rights(call.caller(), () -> known);
+        stores = call.scope().stores(rights, known.layout());
       } catch (HindsightException _) {
         return null; // The query's own snapshot decides whether it is refused.
       }
@@ -245,7 +253,9 @@ public final class Forwarder {
                   call.client().hashCode(), call.job().clientName(), call.job().cores()),
               baseline,
               cache,
-              covered),
+              covered,
+              call.queries().entailment(),
+              rights.read()),
           owners,
           groups,
           covered ? NO_GROUPS : demand.holdingGroups(groups));

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.forward;
 
+import dev.hindsight.gateway.reasoning.Reader;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -23,7 +24,6 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.sparql.ParsedQuery;
-import dev.hindsight.sparql.Queries;
 import dev.hindsight.views.Views;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -141,7 +141,7 @@ public final class HolderService implements Network.Handler {
       enter(Admission.Kind.FORWARDED, () -> {});
       long waitedNanos = waitedNanos();
       deadline.check();
-      ParsedQuery parsed = Queries.parse(forward.text());
+      ParsedQuery parsed = forward.entailment().parse(forward.text());
       boolean admitted = kind == Forward.Kind.EXPLAIN || admitsEarly(parsed);
       Query query = query(parsed);
       Outcome miss = miss(query);
@@ -176,7 +176,7 @@ public final class HolderService implements Network.Handler {
     /** See {@link Job#hasSlowBacklog}. */
     private boolean admitsEarly(ParsedQuery parsed) {
       Catalog known =
-          forward.version() == ReadScope.NEWEST && hasSlowBacklog()
+          forward.version() == ReadScope.NEWEST && forward.entailment().isNone() && hasSlowBacklog()
               ? backend.ledger().latest()
               : null;
       Query early = known == null ? null : query(parsed, known);
@@ -191,7 +191,27 @@ public final class HolderService implements Network.Handler {
     private Query query(ParsedQuery parsed) {
       Catalog catalog = snapshot();
       outdated = !Arrays.equals(stamp.of(catalog), forward.stamp());
-      return query(parsed, backend.catalogAt(forward.version(), catalog, forward.stores()));
+      Catalog read = backend.catalogAt(forward.version(), catalog, forward.stores());
+      return query(
+          outdated || forward.entailment().isNone() ? parsed : entailed(parsed, catalog, read),
+          read);
+    }
+
+    private ParsedQuery entailed(ParsedQuery parsed, Catalog snapshot, Catalog read) {
+      Reader reader =
+          new Reader(
+              snapshot,
+              backend.catalogAt(forward.version(), snapshot, forward.readable()),
+              forward.readable(),
+              deadline,
+              backend.copy(),
+              this,
+              memory.hold());
+      return backend
+          .reasoner()
+          .rules(forward.entailment(), reader)
+          .rewriting(parsed, forward.dataset(), read, forward.stores())
+          .applyTo(parsed);
     }
 
     private Query query(ParsedQuery parsed, Catalog read) {

@@ -12,7 +12,7 @@ import java.util.Set;
  * add others out of habit, which are ignored, unless they are known to ask for another answer too.
  */
 enum ReadKind {
-  QUERY("query default-graph-uri named-graph-uri store version base baseURI $NAME"),
+  QUERY("query default-graph-uri named-graph-uri store version base baseURI reasoning sameAs $NAME"),
   PLAN_OF_UPDATE("query using-graph-uri using-named-graph-uri"),
   GRAPH("graph default store only-store version"),
   LISTING("");
@@ -33,7 +33,7 @@ enum ReadKind {
 
   /** RDF4J's {@code infer} is none: it asks only for what a store has inferred, if anything. */
   private static final Set<String> INFERRING =
-      words("reasoning inference entailment ruleset schema");
+      words("reasoning sameas inference entailment ruleset schema");
 
   /** These say how any request runs. They are common, and need no closer look. */
   private static final Set<String> STEERING = words("cache copies planner timeout format");
@@ -69,13 +69,17 @@ enum ReadKind {
         });
   }
 
+  static boolean isOn(String value) {
+    return !OFF.contains(value.toLowerCase(Locale.ROOT));
+  }
+
   private void refuseIfItMatters(String name, String value) {
     String word = name.toLowerCase(Locale.ROOT).replace("-", "").replace("_", "").replace("[]", "");
-    boolean on = !OFF.contains(value.toLowerCase(Locale.ROOT));
+    boolean on = isOn(value);
     if (on && INFERRING.contains(word)) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
-          "'%.100s' asks for inference, and there is none; use a path, such as a/rdfs:subClassOf*"
+          "'%.100s' asks for inference, which only a query gives, with reasoning=true or sameAs=GRAPH"
               .formatted(name));
     }
     if (name.startsWith("$")

@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.gateway.call.CallRules;
+import dev.hindsight.sparql.reasoning.Entailment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -144,6 +146,7 @@ record SparqlRoutes(
   static QueryText withOptions(Call call, String text) {
     Parameters given = call.parameters();
     call.readWithin(ReadScope.of(given, given.one("store")));
+    call.queries().entail(entailmentOf(given));
     Map<String, Term> bindings = new HashMap<>();
     given.forEach(
         (name, value) -> {
@@ -161,6 +164,17 @@ record SparqlRoutes(
         text,
         base == null || base.isEmpty() ? Queries.DEFAULT_BASE : TermRules.iri(base).text(),
         bindings);
+  }
+
+  private static Entailment entailmentOf(Parameters given) {
+    String reasoning = given.one("reasoning");
+    List<String> graphs = given.all("sameAs");
+    if (reasoning == null && graphs.isEmpty()) {
+      return Entailment.NONE;
+    }
+    return new Entailment(
+        reasoning != null && ReadKind.isOn(reasoning) && given.flag("reasoning"),
+        graphs.stream().map(TermRules::iri).distinct().sorted().toList());
   }
 
   private void query(Call call, String query, boolean explaining) {
@@ -200,7 +214,7 @@ record SparqlRoutes(
   }
 
   private static ParsedQuery parse(Call call, QueryText text) {
-    return call.parser().parse(text.text(), () -> Queries.parse(text));
+    return call.parser().parse(text.text(), () -> call.queries().entailment().parse(text));
   }
 
   private static Dataset datasetOf(Call call, ParsedQuery parsed) {
@@ -230,7 +244,12 @@ record SparqlRoutes(
         forwarded == null
             ? Explanations.of(call, learner, parsed, query, runs)
             : forwarded.explanation();
-    report.put("names", call.parser().parse(text.text(), () -> Queries.namesIn(text)));
+    CallRules rules = call.queries().rules();
+    if (rules == null) {
+      report.put("names", call.parser().parse(text.text(), () -> Queries.namesIn(text)));
+    } else {
+      rules.explain(text, parsed, dataset, report);
+    }
     report.put(
         "served",
         forwarded == null
@@ -243,6 +262,10 @@ record SparqlRoutes(
     // Another gateway may have taken the snapshot, and does not know when the token expires.
     call.caller().requireUnexpired();
     call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.queries().shape());
+    CallRules rules = call.queries().rules();
+    if (rules != null) {
+      rules.label();
+    }
   }
 
   /**

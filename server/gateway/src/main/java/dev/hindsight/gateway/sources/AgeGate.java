@@ -22,12 +22,16 @@ import java.util.List;
 public record AgeGate(QueryRunner next, StatusBoard board) implements QueryRunner {
   @Override
   public void run(Query query, ResultSink sink) {
+    check(query);
+    next.run(query, sink);
+  }
+
+  public void check(Query query) {
     for (Source source : Source.allIn(query.catalog())) {
       if (source.order().maxAge() != null && isTooOld(source) && needs(query, source)) {
         requireRefreshed(source);
       }
     }
-    next.run(query, sink);
   }
 
   @Override

@@ -1,5 +1,9 @@
 package dev.hindsight.gateway.waiting;
 
+import dev.hindsight.catalog.SchemaGraphs;
+import dev.hindsight.core.Term;
+import java.util.function.Predicate;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -181,14 +185,22 @@ public final class WaitingReads {
           answer.finish();
           return Optional.empty();
         }
+        boolean entails = !call.queries().entailment().isNone();
         Watch watch =
-            Objects.requireNonNullElseGet(
-                answer.watch(), () -> widely(call, answer.query(), before));
+            entails
+                ? ofAll(call, answer.query(), before)
+                : Objects.requireNonNullElseGet(
+                    answer.watch(), () -> widely(call, answer.query(), before));
+        List<Term> schema = entails ? SchemaGraphs.in(before) : null;
+        Predicate<Catalog> isSame =
+            later ->
+                read.isSameAt(later)
+                    && (!entails || Objects.equals(schema, SchemaGraphs.in(later)));
         answer.discard();
         forgetParsed.run();
         return Optional.of(
             new Waiter(
-                first, watch, read::isSameAt, readable, wasWoken ? PAUSE_NANOS : 0, endNanos));
+                first, watch, isSame, readable, wasWoken ? PAUSE_NANOS : 0, endNanos));
       }
     }
 
@@ -200,6 +212,13 @@ public final class WaitingReads {
       return failure.code() == ErrorCode.OVERLOADED
           && !exchange.isInterrupted()
           && !exchange.response().isCommitted();
+    }
+
+    /** Any write may change a schema or links, and with them what a query reads. */
+    private Watch ofAll(Call call, @Nullable ParsedQuery query, Catalog before) {
+      ParsedQuery all = Lookups.allQuads();
+      Watch watch = results.watch(all.shape(), all.parameters(), before, call.rights().read());
+      return widely(call, query, before).dependsOnDataAlone() ? watch : watch.andOnMoreThanData();
     }
 
     /** For an answer from a view or another gateway, or one that the cache has had no part in. */

@@ -74,6 +74,7 @@ public final class QuerySampler {
     Catalog known = call.queries().queried();
     if (known == null
         || call.scope().version() != ReadScope.NEWEST
+        || !call.queries().entailment().isNone()
         || text.length() > QuerySample.MOST_QUERY_BYTES) {
       return;
     }

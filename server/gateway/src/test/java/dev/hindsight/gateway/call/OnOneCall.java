@@ -1,5 +1,7 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.query.cache.ResultCache;
+import dev.hindsight.gateway.reasoning.Reasoner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.catalog.Catalog;
@@ -76,6 +78,7 @@ abstract class OnOneCall {
             new PastCatalogs(),
             new HandoverLease(ledger),
             runner,
+            new Reasoner(runner, _ -> {}, new ResultCache(runner, _ -> 0), _ -> 0),
             ServingCopy.NONE,
             new ServedCounts(),
             _ -> predictedMicros,

@@ -1,0 +1,65 @@
+package dev.hindsight.sparql.reasoning;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+
+/** Which classes or roles lie below which. It may have cycles. Its lists are sorted. */
+final class Hierarchy<T extends Comparable<T>> {
+  private final Map<T, List<T>> parents = new HashMap<>();
+  private final Map<T, List<T>> children = new HashMap<>();
+
+  void add(T child, T parent) {
+    if (!child.equals(parent)) {
+      parents.computeIfAbsent(child, _ -> new ArrayList<>(1)).add(parent);
+      children.computeIfAbsent(parent, _ -> new ArrayList<>(1)).add(child);
+    }
+  }
+
+  boolean isEmpty() {
+    return parents.isEmpty();
+  }
+
+  boolean hasChildren(T member) {
+    return children.containsKey(member);
+  }
+
+  /** Those that have a parent. */
+  Set<T> lowerMembers() {
+    return parents.keySet();
+  }
+
+  void forEachEdge(BiConsumer<T, T> childAndParent) {
+    parents.forEach(
+        (child, own) -> own.stream().distinct().forEach(it -> childAndParent.accept(child, it)));
+  }
+
+  /** With the member itself. */
+  List<T> below(T member) {
+    return reached(List.of(member), children);
+  }
+
+  /** With the members themselves. */
+  List<T> above(List<T> members) {
+    return reached(members, parents);
+  }
+
+  private List<T> reached(List<T> starts, Map<T, List<T>> edges) {
+    Set<T> seen = new HashSet<>(starts);
+    List<T> found = new ArrayList<>(seen);
+    for (int at = 0; at < found.size(); at++) {
+      for (T next : edges.getOrDefault(found.get(at), List.of())) {
+        if (seen.add(next)) {
+          found.add(next);
+        }
+      }
+    }
+    Collections.sort(found);
+    return found;
+  }
+}

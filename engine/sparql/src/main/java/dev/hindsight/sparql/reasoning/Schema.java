@@ -1,0 +1,262 @@
+package dev.hindsight.sparql.reasoning;
+
+import static dev.hindsight.sparql.reasoning.Vocabulary.DOMAIN;
+import static dev.hindsight.sparql.reasoning.Vocabulary.EQUIVALENT_CLASS;
+import static dev.hindsight.sparql.reasoning.Vocabulary.EQUIVALENT_PROPERTY;
+import static dev.hindsight.sparql.reasoning.Vocabulary.INVERSE;
+import static dev.hindsight.sparql.reasoning.Vocabulary.RANGE;
+import static dev.hindsight.sparql.reasoning.Vocabulary.SUBCLASS;
+import static dev.hindsight.sparql.reasoning.Vocabulary.SUBPROPERTY;
+import static dev.hindsight.sparql.reasoning.Vocabulary.SYMMETRIC;
+import static dev.hindsight.sparql.reasoning.Vocabulary.TRANSITIVE;
+import static dev.hindsight.sparql.reasoning.Vocabulary.TYPE;
+import static dev.hindsight.sparql.reasoning.Vocabulary.UNUSED_CLASSES;
+import static dev.hindsight.sparql.reasoning.Vocabulary.UNUSED_PREDICATES;
+
+import dev.hindsight.algebra.Canonical;
+import dev.hindsight.algebra.IndexedRows;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * What some axioms say of classes and properties.
+ *
+ * <p>All that they say of properties, but for transitivity, is one hierarchy of roles: an inverse is
+ * a role below and above another, and a symmetric property lies below its own inverse. A range is
+ * the domain of the inverse. The schema's own vocabulary is in that hierarchy too, which is how an
+ * equivalence comes to be two inclusions, and how a subproperty of {@code rdfs:subClassOf} counts.
+ */
+public final class Schema {
+  /** Entails nothing, not even that {@code rdfs:subClassOf} is transitive. */
+  public static final Schema NONE = new Schema(Identity.NONE);
+
+  private static final int LISTED_UNUSED = 20;
+
+  private final Identity identity;
+  private final Role type;
+  private final Hierarchy<Role> roles = new Hierarchy<>();
+  private final Hierarchy<Term> classes = new Hierarchy<>();
+  private final SortedSet<Term> transitive = new TreeSet<>();
+  private final SortedMap<Role, List<Term>> domains = new TreeMap<>();
+  private final Map<Term, List<Role>> rolesByDomain = new HashMap<>();
+
+  private IndexedRows subclasses = IndexedRows.of(2, List.of());
+  private List<String> firstUnused = List.of();
+  private int unusedCount;
+  private int axiomCount;
+
+  private Schema(Identity identity) {
+    this.identity = identity;
+    type = roleOf(TYPE);
+  }
+
+  /** From triples as they are stored. Each term counts as the least of its group. */
+  public static Schema of(Collection<Axiom> stored, Identity identity) {
+    Schema schema = new Schema(identity);
+    schema.new Reading(stored).run();
+    return schema;
+  }
+
+  /**
+   * Finds the triples that a schema is made from, as far as this one knows. They may name further
+   * predicates for axioms, so read until the query stays the same.
+   *
+   * @param wanted which predicates to ask for
+   */
+  public Canonical query(Predicate<Term> wanted) {
+    return TripleQueries.of(
+        Stream.concat(
+                Stream.of(SUBCLASS, SUBPROPERTY, INVERSE, DOMAIN, RANGE)
+                    .flatMap(predicate -> roles.below(roleOf(predicate)).stream())
+                    .flatMap(role -> spellings(role.property())),
+                UNUSED_PREDICATES.stream())
+            .distinct()
+            .filter(wanted)
+            .toList(),
+        Stream.concat(Stream.of(SYMMETRIC, TRANSITIVE), UNUSED_CLASSES.stream()).toList());
+  }
+
+  private Stream<Term> spellings(Term predicate) {
+    return identity.groupOf(predicate).stream().filter(term -> term.kind() == TermKind.IRI);
+  }
+
+  /** How many triples it was made from, used or not. */
+  public int axiomCount() {
+    return axiomCount;
+  }
+
+  public int unusedCount() {
+    return unusedCount;
+  }
+
+  /** The first few of the axioms that it does not use, in the order of their texts. */
+  public List<String> firstUnused() {
+    return firstUnused;
+  }
+
+  Role type() {
+    return type;
+  }
+
+  Hierarchy<Role> roles() {
+    return roles;
+  }
+
+  Hierarchy<Term> classes() {
+    return classes;
+  }
+
+  /** A row for each class and each of its direct superclasses. */
+  IndexedRows subclasses() {
+    return subclasses;
+  }
+
+  SortedSet<Term> transitive() {
+    return transitive;
+  }
+
+  SortedMap<Role, List<Term>> domains() {
+    return domains;
+  }
+
+  List<Role> rolesWithDomain(Term domain) {
+    return rolesByDomain.getOrDefault(domain, List.of());
+  }
+
+  /** Whether anything can have a class that no triple gives it. */
+  boolean entailsClasses() {
+    return !classes.isEmpty() || !domains.isEmpty();
+  }
+
+  /** The same for one class. */
+  boolean entails(Term ofClass) {
+    return classes.hasChildren(ofClass) || rolesByDomain.containsKey(ofClass);
+  }
+
+  private Role roleOf(Term property) {
+    return Role.of(identity.least(property));
+  }
+
+  /** Fills the schema in. */
+  private final class Reading {
+    private final Map<Term, List<Axiom>> byPredicate = new HashMap<>();
+    private final Set<Axiom> unused = new HashSet<>();
+    private final Set<List<Role>> inclusions = new HashSet<>();
+
+    Reading(Collection<Axiom> stored) {
+      for (Axiom axiom : stored) {
+        Axiom merged =
+            new Axiom(
+                identity.least(axiom.subject()),
+                identity.least(axiom.predicate()),
+                identity.least(axiom.object()));
+        if (axiom.object().kind().isLiteral()
+            || UNUSED_PREDICATES.contains(axiom.predicate())
+            || (axiom.predicate().equals(TYPE) && UNUSED_CLASSES.contains(axiom.object()))) {
+          unused.add(merged);
+        } else {
+          byPredicate.computeIfAbsent(merged.predicate(), _ -> new ArrayList<>()).add(merged);
+        }
+      }
+      axiomCount = stored.size();
+    }
+
+    void run() {
+      readRoles();
+      // Entailed classes would feed these axioms again, which no finite union spells out.
+      List<Role> aboveType = roles.above(List.of(type));
+      if (aboveType.contains(type.inverse())) {
+        unused.add(new Axiom(type.property(), type.property(), SYMMETRIC));
+      }
+      for (Role role : roles.below(type)) {
+        if (aboveType.contains(role) && transitive.remove(role.property())) {
+          unused.add(new Axiom(role.property(), type.property(), TRANSITIVE));
+        }
+      }
+      for (Term side : List.of(DOMAIN, RANGE)) {
+        forEach(
+            side,
+            (property, domain) -> {
+              Role role = new Role(property, side.equals(RANGE));
+              if (aboveType.contains(role) || aboveType.contains(role.inverse())) {
+                unused.add(new Axiom(property, side, domain));
+              } else {
+                domains.computeIfAbsent(role, _ -> new ArrayList<>(1)).add(domain);
+                rolesByDomain.computeIfAbsent(domain, _ -> new ArrayList<>(1)).add(role);
+              }
+            });
+      }
+      forEach(SUBCLASS, classes::add);
+      List<Term> cells = new ArrayList<>();
+      classes.forEachEdge((child, parent) -> cells.addAll(List.of(child, parent)));
+      subclasses = IndexedRows.of(2, cells);
+      unusedCount = unused.size();
+      firstUnused = unused.stream().map(Axiom::toString).sorted().limit(LISTED_UNUSED).toList();
+    }
+
+    private void readRoles() {
+      builtIn(EQUIVALENT_CLASS, SUBCLASS);
+      builtIn(EQUIVALENT_PROPERTY, SUBPROPERTY);
+      for (Axiom typing : byPredicate.getOrDefault(type.property(), List.of())) {
+        Role role = Role.of(typing.subject());
+        if (typing.object().equals(identity.least(SYMMETRIC))) {
+          include(role, role.inverse());
+        } else if (typing.object().equals(identity.least(TRANSITIVE))) {
+          transitive.add(role.property());
+        }
+      }
+      int known;
+      do {
+        known = inclusions.size();
+        forEach(SUBPROPERTY, (lower, upper) -> include(Role.of(lower), Role.of(upper)));
+        forEach(
+            INVERSE,
+            (one, other) -> {
+              include(Role.of(one), Role.of(other).inverse());
+              include(Role.of(other), Role.of(one).inverse());
+            });
+      } while (inclusions.size() > known);
+    }
+
+    private void builtIn(Term equivalence, Term inclusion) {
+      include(roleOf(equivalence), roleOf(equivalence).inverse());
+      include(roleOf(equivalence), roleOf(inclusion));
+      transitive.add(identity.least(equivalence));
+      transitive.add(identity.least(inclusion));
+    }
+
+    private void include(Role lower, Role upper) {
+      if (inclusions.add(List.of(lower, upper))) {
+        roles.add(lower, upper);
+        roles.add(lower.inverse(), upper.inverse());
+      }
+    }
+
+    /** Gives the two ends of each axiom with a predicate, or with a role below it. */
+    private void forEach(Term predicate, BiConsumer<Term, Term> ends) {
+      for (Role role : roles.below(roleOf(predicate))) {
+        for (Axiom axiom : byPredicate.getOrDefault(role.property(), List.of())) {
+          if (role.inverted()) {
+            ends.accept(axiom.object(), axiom.subject());
+          } else {
+            ends.accept(axiom.subject(), axiom.object());
+          }
+        }
+      }
+    }
+  }
+}

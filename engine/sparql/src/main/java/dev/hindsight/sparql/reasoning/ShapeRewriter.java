@@ -1,0 +1,240 @@
+package dev.hindsight.sparql.reasoning;
+
+import dev.hindsight.algebra.Aggregate;
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.text.Search;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Rewrites each pattern of a shape, and leaves its operators as they are. */
+final class ShapeRewriter {
+  /**
+   * What surrounds a pattern.
+   *
+   * @param holdsSchema whether its graph has the schema's triples, so that each class is a node
+   * @param substituted whether an EXISTS may give its variables values
+   * @param ignoresRepeats whether it is in a path's step, whose repeated solutions do not count
+   */
+  record Context(boolean holdsSchema, boolean substituted, boolean ignoresRepeats) {}
+
+  private final Schema schema;
+  private final Identity identity;
+  private final Symbols symbols;
+  private final EntailedTriples entailed;
+  private final QueryConstants constants;
+
+  ShapeRewriter(Schema schema, Identity identity, StoredData data, Symbols symbols) {
+    this.schema = schema;
+    this.identity = identity;
+    this.symbols = symbols;
+    entailed = new EntailedTriples(schema, new MergedTriples(identity, data, symbols), symbols);
+    constants = new QueryConstants(identity, symbols);
+  }
+
+  Algebra rewrite(Algebra algebra, Context context) {
+    return switch (algebra) {
+      case Algebra.Triple triple -> triple(triple, List.of(), context);
+      case Algebra.Closure path -> path(path, List.of(), context);
+      case Algebra.Join(var inputs) ->
+          Algebras.join(
+              inputs.stream()
+                  .map(
+                      input ->
+                          input instanceof Algebra.Closure path
+                              ? path(path, inputs, context)
+                              : rewrite(input, context))
+                  .toList());
+      case Algebra.Union(var inputs) ->
+          Algebras.union(inputs.stream().map(input -> rewrite(input, context)).toList());
+      case Algebra.LeftJoin it -> optional(it, context);
+      case Algebra.Minus(var left, var right) ->
+          new Algebra.Minus(rewrite(left, context), rewrite(right, context));
+      case Algebra.Filter(Algebra.Triple triple, var conditions) when areSearches(conditions) ->
+          triple(triple, conditions, context);
+      case Algebra.Filter(var input, var conditions) -> {
+        Solutions rows = new Solutions(rewrite(input, context), context);
+        List<Expression> tests = rows.values(conditions);
+        yield new Algebra.Filter(rows.pattern, tests);
+      }
+      case Algebra.Extend(var input, int slot, var value) -> {
+        Solutions rows = new Solutions(rewrite(input, context), context);
+        Expression own = rows.value(value);
+        yield new Algebra.Extend(rows.pattern, slot, own);
+      }
+      case Algebra.Group(var input, var keys, var aggregates) -> {
+        Solutions rows = new Solutions(rewrite(input, context), context);
+        List<Aggregate> own =
+            aggregates.stream().map(it -> it.with(it.slot(), rows.values(it.arguments()))).toList();
+        yield new Algebra.Group(rows.pattern, keys, own);
+      }
+      case Algebra.Order(var input, var keys) -> {
+        Solutions rows = new Solutions(rewrite(input, context), context);
+        List<Algebra.SortKey> own =
+            keys.stream()
+                .map(key -> new Algebra.SortKey(rows.value(key.value()), key.direction()))
+                .toList();
+        yield new Algebra.Order(rows.pattern, own);
+      }
+      case Algebra.Values values -> constants.least(values);
+      case Algebra.Table table -> constants.least(table);
+      case Algebra.Graph(var name, var input) ->
+          new Algebra.Graph(
+              name, rewrite(input, new Context(false, context.substituted, context.ignoresRepeats)));
+      case Algebra.Project(var input, var slots) ->
+          new Algebra.Project(rewrite(input, context), slots);
+      case Algebra.Distinct(var input) -> new Algebra.Distinct(rewrite(input, context));
+      case Algebra.Window(var input, long offset, long limit) ->
+          new Algebra.Window(rewrite(input, context), offset, limit);
+      case Algebra.Service service -> service;
+    };
+  }
+
+  /** A search's index serves only a filter that stands right on its pattern. */
+  private static boolean areSearches(List<Expression> conditions) {
+    return conditions.stream()
+        .allMatch(
+            condition ->
+                condition instanceof Expression.Call call
+                    && call.function().equals(Search.MATCHES)
+                    && call.arguments().stream().allMatch(Operand.class::isInstance));
+  }
+
+  private Algebra triple(Algebra.Triple triple, List<Expression> conditions, Context context) {
+    Operand subject = constants.least(triple.subject());
+    Operand predicate = constants.least(triple.predicate());
+    Operand object = constants.least(triple.object());
+    List<Algebra> branches =
+        branchesOf(subject, predicate, object).stream()
+            .map(branch -> Algebras.filter(branch, conditions))
+            .toList();
+    return context.ignoresRepeats
+        ? Algebras.union(branches)
+        : Algebras.distinct(branches, subject, predicate, object);
+  }
+
+  /** Where nothing can match, the pattern itself says so. */
+  private List<Algebra> branchesOf(Operand subject, Operand predicate, Operand object) {
+    List<Algebra> branches = entailed.of(subject, predicate, object);
+    return branches.isEmpty() ? List.of(new Algebra.Triple(subject, predicate, object)) : branches;
+  }
+
+  /** The engine takes a walk of no steps between two variables from the stored nodes only. */
+  private Algebra path(Algebra.Closure path, List<Algebra> neighbours, Context context) {
+    Operand subject = constants.least(path.subject());
+    Operand object = constants.least(path.object());
+    Algebra step = rewrite(path.step(), new Context(context.holdsSchema, false, true));
+    boolean hasStoredNodes =
+        identity.isEmpty() && (context.holdsSchema || !schema.entailsClasses());
+    if (!path.reflexive()
+        || hasStoredNodes
+        || !(subject instanceof Operand.Variable from && object instanceof Operand.Variable to)) {
+      return new Algebra.Closure(
+          subject, object, step, path.from(), path.to(), path.reflexive(), path.transitive());
+    }
+    List<Algebra> branches = new ArrayList<>();
+    branches.add(
+        new Algebra.Closure(from, to, step, path.from(), path.to(), false, path.transitive()));
+    branches.add(noSteps(from, to, neighbours));
+    if (context.substituted) {
+      // From a value that is given, a walk of no steps needs no node.
+      branches.add(alsoAs(given(from), from, to));
+      branches.add(alsoAs(given(to), to, from));
+    }
+    return Algebras.distinct(branches, from, to);
+  }
+
+  /** Where a joined pattern binds an end, only its nodes can matter, and they are quicker to find. */
+  private Algebra noSteps(Operand.Variable from, Operand.Variable to, List<Algebra> neighbours) {
+    Algebra.Triple binder =
+        neighbours.stream()
+            .flatMap(it -> it instanceof Algebra.Triple triple ? Stream.of(triple) : Stream.empty())
+            .filter(triple -> hasEnd(triple, from) || hasEnd(triple, to))
+            .min(Comparator.comparingLong(ShapeRewriter::variablesIn))
+            .orElse(null);
+    if (binder == null) {
+      return alsoAs(Algebras.union(entailed.nodes(from)), from, to);
+    }
+    Operand.Variable end = hasEnd(binder, from) ? from : to;
+    UnaryOperator<Operand> own =
+        place ->
+            place instanceof Operand.Variable && !place.equals(end)
+                ? symbols.variable()
+                : constants.least(place);
+    List<Algebra> nodes =
+        branchesOf(
+            own.apply(binder.subject()), own.apply(binder.predicate()), own.apply(binder.object()));
+    return alsoAs(Algebras.union(nodes), end, end.equals(from) ? to : from);
+  }
+
+  private static boolean hasEnd(Algebra.Triple triple, Operand end) {
+    return triple.subject().equals(end) || triple.object().equals(end);
+  }
+
+  private static long variablesIn(Algebra.Triple triple) {
+    return Stream.of(triple.subject(), triple.predicate(), triple.object())
+        .filter(Operand.Variable.class::isInstance)
+        .count();
+  }
+
+  private static Algebra given(Operand.Variable variable) {
+    return new Algebra.Filter(
+        new Algebra.Join(List.of()), List.of(new Expression.Call("bound", List.of(variable))));
+  }
+
+  private static Algebra alsoAs(Algebra pattern, Operand.Variable bound, Operand.Variable other) {
+    return bound.equals(other) ? pattern : new Algebra.Extend(pattern, other.slot(), bound);
+  }
+
+  private Algebra optional(Algebra.LeftJoin join, Context context) {
+    Algebra left = rewrite(join.left(), context);
+    Solutions right = new Solutions(rewrite(join.right(), context), context);
+    List<Expression> conditions = right.values(join.conditions());
+    if (right.isExtended) {
+      throw new HindsightException(
+          ErrorCode.UNSUPPORTED,
+          "with sameAs, the FILTER of an OPTIONAL cannot call IRI(); BIND its value first");
+    }
+    return new Algebra.LeftJoin(left, right.pattern, conditions);
+  }
+
+  /** A rewritten pattern, which grows by what the expressions on its solutions need bound. */
+  private final class Solutions {
+    private final Context context;
+    Algebra pattern;
+    boolean isExtended;
+
+    Solutions(Algebra pattern, Context context) {
+      this.pattern = pattern;
+      this.context = context;
+    }
+
+    List<Expression> values(List<Expression> expressions) {
+      return expressions.stream().map(this::value).toList();
+    }
+
+    Expression value(Expression expression) {
+      return switch (expression) {
+        case Operand operand -> constants.least(operand);
+        case Expression.Exists(Algebra inner) ->
+            new Expression.Exists(rewrite(inner, new Context(context.holdsSchema, true, false)));
+        case Expression.Call(String function, var arguments) -> {
+          Expression.Call call = new Expression.Call(function, values(arguments));
+          if (!constants.mayComputeAlias(call)) {
+            yield call;
+          }
+          Operand.Variable least = symbols.variable();
+          pattern = constants.bindLeast(pattern, least, call);
+          isExtended = true;
+          yield least;
+        }
+      };
+    }
+  }
+}

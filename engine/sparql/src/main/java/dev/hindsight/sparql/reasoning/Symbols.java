@@ -1,0 +1,83 @@
+package dev.hindsight.sparql.reasoning;
+
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.IndexedRows;
+import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.SizeLimit;
+import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Numbers the variables and parameters that one rewriting adds to a shape's own. */
+final class Symbols {
+  /** A longer list is one parameter, so that lists of similar length share a shape. */
+  private static final int MOST_INLINE_TERMS = 16;
+
+  private final List<Term> parameters;
+  private final IdentityHashMap<IndexedRows, Operand> tables = new IdentityHashMap<>();
+  private final Map<List<Term>, IndexedRows> lists = new HashMap<>();
+  private int slots;
+  private long addedBytes;
+
+  Symbols(int slots, Term[] given) {
+    parameters = new ArrayList<>(List.of(given));
+    this.slots = slots;
+  }
+
+  Operand.Variable variable() {
+    SizeLimit.VARIABLES.check(slots + 1);
+    return new Operand.Variable(slots++);
+  }
+
+  Operand parameter(Term value) {
+    addedBytes += value.bytes().length;
+    return shared(value);
+  }
+
+  /** For a term that something else keeps, and has booked. */
+  private Operand shared(Term value) {
+    parameters.add(value);
+    return new Operand.Parameter(parameters.size() - 1);
+  }
+
+  /** The term of a constant or a parameter. */
+  Term valueOf(Operand fixed) {
+    return fixed instanceof Operand.Constant(Term term)
+        ? term
+        : parameters.get(((Operand.Parameter) fixed).index());
+  }
+
+  /** Binds a variable to each of some terms. */
+  Algebra oneOf(Operand.Variable variable, List<Term> terms) {
+    if (terms.size() <= MOST_INLINE_TERMS) {
+      return new Algebra.Values(
+          List.of(variable.slot()), terms.stream().map(it -> List.of(parameter(it))).toList());
+    }
+    IndexedRows rows = lists.get(terms);
+    if (rows == null) {
+      rows = IndexedRows.of(1, terms);
+      lists.put(terms, rows);
+      addedBytes += rows.bytes();
+    }
+    return table(rows, variable);
+  }
+
+  Algebra table(IndexedRows rows, Operand.Variable... columns) {
+    List<Integer> own = List.of(columns).stream().map(Operand.Variable::slot).toList();
+    int size = rows.rows() <= 1 ? 1 : 2 * Integer.highestOneBit(rows.rows() - 1);
+    return new Algebra.Table(
+        own, own, tables.computeIfAbsent(rows, _ -> shared(rows.packed())), size);
+  }
+
+  List<Term> parameters() {
+    return parameters;
+  }
+
+  /** About the heap of the terms that it has added, without those of a schema or an identity. */
+  long addedBytes() {
+    return addedBytes + 32L * parameters.size();
+  }
+}

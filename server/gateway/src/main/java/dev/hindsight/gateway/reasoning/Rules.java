@@ -1,0 +1,79 @@
+package dev.hindsight.gateway.reasoning;
+
+import dev.hindsight.algebra.Dataset;
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.reasoning.Entailment;
+import dev.hindsight.sparql.reasoning.Identity;
+import dev.hindsight.sparql.reasoning.Rewriting;
+import dev.hindsight.sparql.reasoning.Schema;
+import dev.hindsight.wire.Fiber;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The schema and the links that one caller can read at one version. */
+public final class Rules {
+  private final Entailment asked;
+  private final Schema schema;
+  private final Identity identity;
+  private final long readable;
+  private final @Nullable Rewritings kept;
+
+  /** With no {@code kept}, nothing that is made from them may outlast the request. */
+  Rules(
+      Entailment asked, Schema schema, Identity identity, long readable, @Nullable Rewritings kept) {
+    this.asked = asked;
+    this.schema = schema;
+    this.identity = identity;
+    this.readable = readable;
+    this.kept = kept;
+  }
+
+  /** For a query of the stores in a mask, at a catalog of these rules' version. */
+  public Rewriting rewriting(ParsedQuery query, Dataset dataset, Catalog read, long stores) {
+    boolean holdsSchema = dataset.defaultGraphs() == null && stores == readable;
+    Supplier<Rewriting> anew =
+        () ->
+            Fiber.offload(
+                query.shape().bytes() + schema.axiomCount(),
+                () ->
+                    Rewriting.of(
+                        query,
+                        schema,
+                        identity,
+                        new CatalogData(read.summary(), stores, identity),
+                        holdsSchema));
+    return kept == null
+        ? anew.get()
+        : kept.get(
+            new Rewritings.Key(
+                schema,
+                identity,
+                stores,
+                holdsSchema,
+                query.shape().id(),
+                Rewriting.keyOf(query, schema, identity)),
+            read.summary(),
+            anew);
+  }
+
+  public int unusedAxioms() {
+    return schema.unusedCount();
+  }
+
+  /** For an explanation. It names no graph, since the caller may be unable to read some. */
+  public Map<String, Object> report() {
+    Map<String, Object> report = new LinkedHashMap<>();
+    if (asked.reasoning()) {
+      report.put("axioms", schema.axiomCount());
+      report.put("unusedAxioms", schema.unusedCount());
+      report.put("unused", schema.firstUnused());
+    }
+    if (!asked.sameAs().isEmpty()) {
+      report.put("aliases", identity.aliasCount());
+    }
+    return report;
+  }
+}
