@@ -15,6 +15,9 @@ function planCard(report, title = "Plan") {
     ),
     note(`Why this plan: ${report.why}.`),
     note(`Served (${report.served.by}): ${report.served.why}.`),
+    report.reasoning?.unusedAxioms > 0 &&
+      note(`Reasoning did not use ${count(report.reasoning.unusedAxioms)} of the schema's axioms:`),
+    report.reasoning?.unused?.map((axiom) => note(axiom)),
     report.served.kept.used && viewTable(report.served.kept.views),
     actual &&
       note(

@@ -14,6 +14,7 @@ const isUpdate = () => editor.getQueryMode() === "update";
 const request = () => ({
   [isUpdate() ? "update" : "query"]: editor.getValue(),
   planner: byId("baseline").checked ? "baseline" : "learned",
+  ...(byId("reasoning").checked && !isUpdate() && { reasoning: true }),
 });
 
 function run() {

@@ -47,6 +47,7 @@ export async function results(request, prefixes, signal) {
       header("Plan-Source") && chip(`${header("Plan-Source")} plan`, header("Plan-Source")),
       downloads(request, header("Version"), isGraph),
     ),
+    header("Unused-Axioms") && note(`Reasoning did not use ${header("Unused-Axioms")} of the schema's axioms. Explain lists them.`),
     !isGraph && note(CSV_NOTE),
     isGraph ? cells : withCharts(cells, headings, shown, rows.length > SHOWN_ROWS),
   );

@@ -66,6 +66,7 @@ public final class FaultsCommand implements Callable<Integer> {
           Feature.JOINS,
           Feature.TABLES,
           Feature.NAMED,
+          Feature.REASONING,
           Feature.SOURCES,
           Feature.WARMUP,
           Feature.ROUNDS);
@@ -116,7 +117,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named, sources, warmup and rounds.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named, reasoning, sources, warmup and rounds.")
   private @Nullable List<String> features;
 
   @Option(
@@ -223,6 +224,9 @@ public final class FaultsCommand implements Callable<Integer> {
         oldRelease == null || !features().contains(Feature.SOURCES),
         "an earlier release has no sources");
     require(relays > 0 || !features().contains(Feature.ROUNDS), "rounds needs --relays");
+    require(
+        oldRelease == null || !features().contains(Feature.REASONING),
+        "an earlier release has no reasoning");
     require(stores.size() > 1 || !features().contains(Feature.STREAMS), "streams needs two stores");
     require(
         urls != null || shards > 1 || !features().contains(Feature.TABLES),

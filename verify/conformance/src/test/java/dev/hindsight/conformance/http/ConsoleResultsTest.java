@@ -40,6 +40,24 @@ class ConsoleResultsTest extends InBrowser {
   }
 
   @Test
+  void theReasoningSwitchAppliesToRunsDownloadsAndExplanations() throws IOException {
+    load(
+        "a",
+        """
+        <urn:s> <urn:p> <urn:o> .
+        <urn:p> <http://www.w3.org/2000/01/rdf-schema#subPropertyOf> <urn:q> .
+        <urn:A> <http://www.w3.org/2002/07/owl#disjointWith> <urn:B> .
+        """);
+    String query = "SELECT ?s { ?s <urn:q> ?o }";
+    submit("Run", query, "0 rows");
+    browser.script("document.getElementById('reasoning').click()");
+    submit("Run", query, "did not use 1 of");
+    browser.click("CSV");
+    assertEquals(List.of("s", "urn:s"), browser.downloaded("results.csv").lines().toList());
+    submit("Explain", query, "owl#disjointWith");
+  }
+
+  @Test
   void aTokenWithACurlyQuoteIsNoOutage() {
     browser.script("sessionStorage.setItem('token', '“secret”')");
     browser.open(client.url());

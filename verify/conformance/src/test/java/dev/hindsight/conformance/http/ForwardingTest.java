@@ -167,6 +167,22 @@ class ForwardingTest {
   }
 
   @Test
+  void aHolderReasonsByTheSchemaOfItsOwnSnapshot() {
+    Client client = gateways.get(sender);
+    String rules =
+        "DATA { <urn:p0> <http://www.w3.org/2000/01/rdf-schema#subPropertyOf> <urn:any> ."
+            + " <urn:twin> <http://www.w3.org/2002/07/owl#sameAs> <urn:s7> }";
+    String query = "SELECT ?o { <urn:twin> <urn:any> ?o } ORDER BY ?o";
+    String asked = "&reasoning=true&sameAs=urn:store:a";
+    String version = client.update("INSERT " + rules).ok().header("Hindsight-Version");
+    String expected = ask(client, values(0), "").ok().body();
+    assertEquals(expected, forwarded(client, query, asked).body());
+    client.update("DELETE " + rules).ok();
+    assertEquals(expected, ask(client, query, asked + "&version=" + version).ok().body());
+    assertEquals(ask(client, query, "").ok().body(), ask(client, query, asked).ok().body());
+  }
+
+  @Test
   void aForwardedQueryKeepsItsBindingsAndItsVersion() {
     Client client = gateways.get(sender);
     String version =

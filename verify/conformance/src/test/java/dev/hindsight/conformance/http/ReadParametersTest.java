@@ -246,7 +246,10 @@ class ReadParametersTest extends OnSmallCluster {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "reasoning=true",
+        "inference=true",
+        "reasoning=yes",
+        "sameas=urn:g",
+        "sameAs=",
         "limit=1",
         "offset=1",
         "graph=urn:g",
@@ -279,7 +282,8 @@ class ReadParametersTest extends OnSmallCluster {
             "/data?default-graph-uri=urn:g",
             "/data?default&subj=urn:a",
             "/predicates?version=1",
-            "/explain?query=ASK%7B%7D&reasoning=true")) {
+            "/data?default&reasoning=true",
+            "/explain?query=ASK%7B%7D&inference=true")) {
       assertEquals(400, client.get(target).status(), target);
     }
     assertEquals(404, client.get("/data?graph=urn:store:a&store=b").status());

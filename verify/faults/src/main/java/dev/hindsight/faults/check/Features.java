@@ -1,5 +1,6 @@
 package dev.hindsight.faults.check;
 
+import dev.hindsight.faults.model.Ontology;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.faults.history.Backup;
@@ -46,6 +47,13 @@ record Features(History history, Verdict verdict) {
         answers("rankings", Route.VIEW, read -> read.view().shape() == Shape.RANKING);
       }
       case JOINS -> Web.SHAPES.forEach(this::joins);
+      case REASONING -> {
+        for (Shape shape : Ontology.SHAPES) {
+          for (Route route : List.of(Route.COPY, Route.STORES)) {
+            answers("answers of " + shape, route, read -> read.view().shape() == shape);
+          }
+        }
+      }
       case NAMED -> named();
       case PATCHES -> writes("patches", LEAST_REQUESTS, change -> change instanceof Change.Patch);
       case ROLLBACKS ->

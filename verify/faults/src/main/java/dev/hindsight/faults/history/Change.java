@@ -83,6 +83,12 @@ public sealed interface Change {
   /** Loads the links that many-to-many joins follow. */
   record LoadWeb() implements Change {}
 
+  /** Writes the axioms that never change. */
+  record WriteAxioms() implements Change {}
+
+  /** Adds a class to the schema, with a member that has an alias. */
+  record Classify(long kind) implements Change {}
+
   /** Loads one part of the roll, which then never changes. */
   record LoadRoll(int part) implements Change {}
 

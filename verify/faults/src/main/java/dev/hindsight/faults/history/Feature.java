@@ -14,6 +14,8 @@ public enum Feature {
   JOINS,
   /** Named queries, and reads that are conditional or wait. Only its own name turns it on. */
   NAMED,
+  /** Reasoning and identity, while schema and links grow. Only its own name turns it on. */
+  REASONING,
   /** The change stream of a token for some stores. */
   STREAMS,
   ROLLBACKS,

@@ -66,6 +66,10 @@ public record View(Shape shape, long key, int hidden) {
      * The first pairs of a source and a topic that uses it, with the number of the topic's entries.
      */
     FIRST_PAGE,
+    /** The members of a family of classes, with reasoning and identity. */
+    MEMBERS,
+    /** A topic's entries, by the inverse of a superproperty. */
+    CONCERNED,
     /** The names on the roll: so many rows from one shard that a gateway's notes go to a file. */
     ROLL,
     /** A predicate that nobody writes, so that no store is asked. */

@@ -1,5 +1,6 @@
 package dev.hindsight.faults.load;
 
+import dev.hindsight.faults.model.Ontology;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.Read;
@@ -28,6 +29,9 @@ final class FeatureQueries {
 
   /** Enough for each shape to be answered by each route within a minute. */
   private static final double JOIN_READS_PER_SECOND = 8;
+
+  /** Several for each change of the schema, so that a kept one is used too. */
+  private static final double REASONING_READS_PER_SECOND = 8;
 
   private final Gateways gateways;
   private final Recorder recorder;
@@ -71,6 +75,14 @@ final class FeatureQueries {
     }
     if (features.contains(Feature.VERSIONS)) {
       streams.reads(2 * rate, random -> () -> askOfThePast(anyView(features, random), random));
+    }
+    if (features.contains(Feature.REASONING)) {
+      streams.reads(
+          REASONING_READS_PER_SECOND,
+          random -> withAnyRights(Ontology.view(random), Questions.everyMode(random), random));
+      if (features.contains(Feature.VERSIONS)) {
+        streams.reads(1, random -> () -> askOfThePast(Ontology.view(random), random));
+      }
     }
     if (features.contains(Feature.JOINS)) {
       streams.reads(

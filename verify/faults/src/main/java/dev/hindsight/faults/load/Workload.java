@@ -111,6 +111,10 @@ public final class Workload implements AutoCloseable {
   /** Writes the first data, and starts the streams of requests. */
   public void start(double readsPerSecond, double writesPerSecond, List<Client> others)
       throws IOException, InterruptedException {
+    if (setting.features().contains(Feature.REASONING)) {
+      // Before any entry, which then adds to the answers by itself.
+      recorder.prepare(new Change.WriteAxioms());
+    }
     for (Change change :
         List.of(
             new Change.Setup(), new Change.LoadFixtures(), new Change.Load(fresh(FIRST_ENTRIES)))) {
@@ -128,6 +132,10 @@ public final class Workload implements AutoCloseable {
     streams.reads(readsPerSecond / 10, random -> ask(questions.tagView(random), anyMode(random)));
     if (requests.stores().size() > 1) {
       streams.writes(writesPerSecond / 20, this::retag);
+    }
+    if (setting.features().contains(Feature.REASONING)) {
+      AtomicLong kinds = new AtomicLong();
+      streams.writes(1, random -> send(new Change.Classify(kinds.incrementAndGet()), random));
     }
     streams.reads(readsPerSecond / 8, random -> fork(Shape.FORK, random, false));
     streams.reads(1, random -> fork(Shape.RARE_FORK, random, false));

@@ -55,6 +55,7 @@ public final class Effects {
           homes.hiddenMasks().stream()
               .filter(hidden -> homes.shows(hidden, Web.HOME))
               .forEach(hidden -> Web.ownEffects(hidden, effects::add));
+      case Change.Classify(long kind) -> Ontology.effectsOf(kind, homes, effects::add);
       case Change.LoadRoll(int part) -> effects.add(View.ROLL, Roll.rows(part));
       case Change.Retag(int gaining, _) -> {
         effects.add(Tags.viewOf(gaining), Digest.ofNumber(1));
@@ -85,7 +86,7 @@ public final class Effects {
           effects.add(View.STOCK, Stock.rows(after).minus(Stock.rows(before)));
       case Change.Memo(long number, _) ->
           effects.row(new View(Shape.MEMO, number), "memo/" + number, 1);
-      case Change.Audit _, Change.Nothing _ -> {}
+      case Change.Audit _, Change.Nothing _, Change.WriteAxioms _ -> {}
       case Change.Graph(_, int graph, Change.Contents before, Change.Contents after) -> {
         Digest difference = Graphs.rows(after).minus(Graphs.rows(before));
         effects.add(new View(Shape.GRAPH, graph), difference);
@@ -107,6 +108,8 @@ public final class Effects {
           Change.LoadNarrowForks _,
           Change.LoadWeb _,
           Change.LoadRoll _,
+          Change.WriteAxioms _,
+          Change.Classify _,
           Change.Retag _,
           Change.Ballast _,
           Change.Memo _,
@@ -136,6 +139,8 @@ public final class Effects {
           NOTHING,
           MEMO,
           SEARCH,
+          MEMBERS,
+          CONCERNED,
           FED,
           RANKING ->
           Digest.ofRow(row);
@@ -221,6 +226,9 @@ public final class Effects {
     }
     if (homes.shows(hidden, Web.HOME)) {
       Web.effectsOf(entry, cites, hidden, (view, effect) -> add(view, effect.times(sign)));
+    }
+    if (homes.shows(hidden, Ontology.HOME)) {
+      row(new View(Shape.CONCERNED, topic, hidden), name, sign);
     }
     String parts = (cites ? "source/" + source : "") + "," + (hasNote ? note.length() : "");
     row(new View(Shape.PARTS, topic, hidden), name + "," + parts, sign);

@@ -112,6 +112,8 @@ public final class Requests {
       case FED -> expand(Web.fed(key));
       case FIRST_PAGE -> expand(Web.firstPage(key));
       case GRAPH -> expand("SELECT ?s ?p ?o {GRAPH <~graph/%d> {?s ?p ?o}}".formatted(key));
+      case MEMBERS -> expand(Ontology.members(key));
+      case CONCERNED -> expand(Ontology.concerned(key));
       case GRAPH_GET -> "";
       case NOTHING -> expand("SELECT ?s {?s <~nothing> ?o}");
       case MEMO -> expand("SELECT ?s {?s <~memo/%d> ?o}".formatted(key));
@@ -120,6 +122,13 @@ public final class Requests {
       case NARROW_FORK -> expand("SELECT (COUNT(*) AS ?n) " + Forks.NARROW.pattern(key));
       case RARE_FORK -> expand("SELECT (COUNT(DISTINCT ?end) AS ?n) " + Forks.WIDE.pattern(key));
     };
+  }
+
+  /** What a view's query is sent with. Each parameter ends with an ampersand. */
+  public String parameters(View view) {
+    return Ontology.SHAPES.contains(view.shape())
+        ? "reasoning=true&sameAs=urn:store:" + homes.store(Ontology.HOME) + "&"
+        : "";
   }
 
   public String receipts() {
@@ -173,7 +182,14 @@ public final class Requests {
               lines(
                   with(
                       receipt,
-                      Web.triples().stream().map(triple -> quad(Web.HOME, triple)).toList()));
+                      quads(Web.HOME, Web.triples())));
+          case Change.WriteAxioms _ ->
+              "INSERT DATA " + block(with(receipt, quads(Ontology.HOME, Ontology.AXIOMS)));
+          case Change.Classify(long kind) ->
+              "INSERT DATA %s; INSERT DATA %s"
+                  .formatted(
+                      block(quads(Ontology.HOME, Ontology.axiomsOf(kind))),
+                      block(with(receipt, quads(Ontology.OF_MEMBERS, Ontology.factsOf(kind)))));
           case Change.LoadRoll(int part) ->
               lines(with(receipt, Roll.triples(part).map(triple -> quad(0, triple)).toList()));
           case Change.Retag(int gaining, int losing) ->
@@ -319,6 +335,10 @@ public final class Requests {
 
   private Quad quad(int store, String triple) {
     return new Quad(homes.store(store), triple);
+  }
+
+  private List<Quad> quads(int store, List<String> triples) {
+    return triples.stream().map(triple -> quad(store, triple)).toList();
   }
 
   private String home(long id) {
