@@ -94,7 +94,8 @@ public record IndexedRows(Term packed, Index index) {
       for (int row = candidate; row >= 0; row = nexts[row * width + column] - 1) {
         int cell = row * width + column;
         int end = starts[cell] + lengths[cell];
-        if (Arrays.equals(packed.bytes(), starts[cell], end, key.array(), key.offset(), key.end())) {
+        if (Arrays.equals(
+            packed.bytes(), starts[cell], end, key.array(), key.offset(), key.end())) {
           return row;
         }
       }

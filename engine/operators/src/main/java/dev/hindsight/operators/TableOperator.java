@@ -52,7 +52,8 @@ record TableOperator(Operand rows, int[] slots, HashJoinOperator whole) implemen
           int id = input.value(slots[other % slots.length], row);
           if (id != Terms.UNBOUND) {
             run.terms().read(id, given);
-            agrees = Slice.compare(given, index.read(packed, found, other % slots.length, cell)) == 0;
+            agrees =
+                Slice.compare(given, index.read(packed, found, other % slots.length, cell)) == 0;
           }
         }
         if (agrees && !pairs.add(row, found)) {

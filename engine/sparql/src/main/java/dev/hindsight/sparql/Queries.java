@@ -1,6 +1,5 @@
 package dev.hindsight.sparql;
 
-import java.util.function.IntUnaryOperator;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -15,6 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -99,8 +99,7 @@ public final class Queries {
     Map<Integer, String> slotNames = new HashMap<>();
     translate(query, merging)
         .slotNames()
-        .forEach(
-            (slot, name) -> slotNames.put(slots.applyAsInt(slot), name));
+        .forEach((slot, name) -> slotNames.put(slots.applyAsInt(slot), name));
     slotNames.remove(-1);
     return namesIn(new Translation(rewritten, List.of(), slotNames));
   }
@@ -180,7 +179,8 @@ public final class Queries {
     return translate(text, base, bindings, false);
   }
 
-  private static Translation translate(String text, String base, Bindings bindings, boolean merging) {
+  private static Translation translate(
+      String text, String base, Bindings bindings, boolean merging) {
     return withRoomForChains(
         () ->
             Translator.translate(

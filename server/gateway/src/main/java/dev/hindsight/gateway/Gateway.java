@@ -1,6 +1,5 @@
 package dev.hindsight.gateway;
 
-import dev.hindsight.gateway.reasoning.Reasoner;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -35,6 +34,7 @@ import dev.hindsight.gateway.named.NamedQuery;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.gateway.outbound.RemoteEndpoints;
+import dev.hindsight.gateway.reasoning.Reasoner;
 import dev.hindsight.gateway.routes.ClusterShapes;
 import dev.hindsight.gateway.routes.CopyRoutes;
 import dev.hindsight.gateway.routes.HistoryRoutes;

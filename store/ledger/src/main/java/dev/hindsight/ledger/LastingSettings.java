@@ -1,9 +1,9 @@
 package dev.hindsight.ledger;
 
-import dev.hindsight.catalog.SchemaGraphs;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.QuerySettings;
+import dev.hindsight.catalog.SchemaGraphs;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Standby;
 import java.util.stream.Stream;
@@ -48,7 +48,7 @@ public final class LastingSettings {
                         REVOKED_PREFIX,
                         ShardingSettings.PREFIX,
                         QuerySettings.PREFIX,
-SchemaGraphs.SETTING,
+                        SchemaGraphs.SETTING,
                         Standby.SETTING)
                     .anyMatch(setting.key()::startsWith));
   }

@@ -89,14 +89,19 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols) {
   private List<Algebra> step(Operand from, Role role, Operand to, boolean withClasses) {
     Operand subject = role.inverted() ? to : from;
     Operand object = role.inverted() ? from : to;
-    return withClasses && role.property().equals(schema.type().property()) && schema.entailsClasses()
+    return withClasses
+            && role.property().equals(schema.type().property())
+            && schema.entailsClasses()
         ? types(subject, object)
         : stored.of(subject, role.property(), object);
   }
 
-  /** No triple has a literal as its subject, though a role that is read backwards may lead from one. */
+  /**
+   * No triple has a literal as its subject, though a role that is read backwards may lead from one.
+   */
   private List<Algebra> fromNoLiteral(Operand from, List<Role> steps, List<Algebra> branches) {
-    if (steps.stream().noneMatch(it -> it.inverted() && stored.mayHaveLiteralObject(it.property()))) {
+    if (steps.stream()
+        .noneMatch(it -> it.inverted() && stored.mayHaveLiteralObject(it.property()))) {
       return branches;
     }
     Expression test =
@@ -175,7 +180,8 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols) {
     SortedSet<Role> roles = new TreeSet<>(schema.roles().lowerMembers());
     roles.add(schema.type());
     for (Role role : roles) {
-      boolean entailed = role.property().equals(schema.type().property()) && schema.entailsClasses();
+      boolean entailed =
+          role.property().equals(schema.type().property()) && schema.entailsClasses();
       List<Term> properties =
           entailed || stored.mayHave(role.property()) ? above.apply(role, entailed) : List.of();
       if (!properties.isEmpty()) {

@@ -73,13 +73,13 @@ public record Entailment(boolean reasoning, List<Term> sameAs) {
   /** Whether a filter's list of constants may have become rows to look up. */
   private static boolean mayListConstants(ParsedQuery parsed) {
     return parsed
-            .shape()
-            .root()
-            .parts()
-            .anyMatch(
-                part ->
-                    part instanceof Algebra.Table
-                        || (part instanceof Algebra.Values values && values.rows().size() > 1));
+        .shape()
+        .root()
+        .parts()
+        .anyMatch(
+            part ->
+                part instanceof Algebra.Table
+                    || (part instanceof Algebra.Values values && values.rows().size() > 1));
   }
 
   /** Has the shape bind a template's IRIs, so that they are merged as all its constants are. */
@@ -122,14 +122,16 @@ public record Entailment(boolean reasoning, List<Term> sameAs) {
             outputs,
             shape.readers().stream().map(widened).toList(),
             symbols.parameters());
-    ParsedQuery own = new ParsedQuery(
-        canonical.shape(),
-        canonical.parameters(),
-        query.form(),
-        Stream.concat(query.variables().stream(), slots.stream().map(slot -> "." + slot)).toList(),
-        template,
-        query.described(),
-        query.dataset());
+    ParsedQuery own =
+        new ParsedQuery(
+            canonical.shape(),
+            canonical.parameters(),
+            query.form(),
+            Stream.concat(query.variables().stream(), slots.stream().map(slot -> "." + slot))
+                .toList(),
+            template,
+            query.described(),
+            query.dataset());
     return new Prepared(own, merging, slot -> canonical.slots().getOrDefault((long) slot, -1));
   }
 

@@ -22,7 +22,9 @@ import java.util.List;
  * shows that no alias stands is left as it is.
  */
 record MergedTriples(Identity identity, StoredData data, Symbols symbols) {
-  /** One way to fill a place: what the stored pattern has there, and what ties that to the place. */
+  /**
+   * One way to fill a place: what the stored pattern has there, and what ties that to the place.
+   */
   private record Way(Operand stored, List<Algebra> joined, List<Expression> conditions) {
     static List<Way> only(Operand stored) {
       return List.of(new Way(stored, List.of(), List.of()));

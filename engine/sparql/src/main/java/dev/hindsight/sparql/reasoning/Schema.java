@@ -35,10 +35,11 @@ import java.util.stream.Stream;
 /**
  * What some axioms say of classes and properties.
  *
- * <p>All that they say of properties, but for transitivity, is one hierarchy of roles: an inverse is
- * a role below and above another, and a symmetric property lies below its own inverse. A range is
- * the domain of the inverse. The schema's own vocabulary is in that hierarchy too, which is how an
- * equivalence comes to be two inclusions, and how a subproperty of {@code rdfs:subClassOf} counts.
+ * <p>All that they say of properties, but for transitivity, is one hierarchy of roles: an inverse
+ * is a role below and above another, and a symmetric property lies below its own inverse. A range
+ * is the domain of the inverse. The schema's own vocabulary is in that hierarchy too, which is how
+ * an equivalence comes to be two inclusions, and how a subproperty of {@code rdfs:subClassOf}
+ * counts.
  */
 public final class Schema {
   /** Entails nothing, not even that {@code rdfs:subClassOf} is transitive. */

@@ -86,7 +86,8 @@ final class ShapeRewriter {
       case Algebra.Table table -> constants.least(table);
       case Algebra.Graph(var name, var input) ->
           new Algebra.Graph(
-              name, rewrite(input, new Context(false, context.substituted, context.ignoresRepeats)));
+              name,
+              rewrite(input, new Context(false, context.substituted, context.ignoresRepeats)));
       case Algebra.Project(var input, var slots) ->
           new Algebra.Project(rewrite(input, context), slots);
       case Algebra.Distinct(var input) -> new Algebra.Distinct(rewrite(input, context));
@@ -150,7 +151,9 @@ final class ShapeRewriter {
     return Algebras.distinct(branches, from, to);
   }
 
-  /** Where a joined pattern binds an end, only its nodes can matter, and they are quicker to find. */
+  /**
+   * Where a joined pattern binds an end, only its nodes can matter, and they are quicker to find.
+   */
   private Algebra noSteps(Operand.Variable from, Operand.Variable to, List<Algebra> neighbours) {
     Algebra.Triple binder =
         neighbours.stream()

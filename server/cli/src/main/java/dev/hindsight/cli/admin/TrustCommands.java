@@ -1,22 +1,22 @@
 package dev.hindsight.cli.admin;
 
 import dev.hindsight.catalog.SchemaGraphs;
-import dev.hindsight.wire.Fiber;
-import dev.hindsight.rdf.TermRules;
-import dev.hindsight.core.Term;
-import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Option;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.core.Term;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.Settings;
 import dev.hindsight.node.config.Usage;
 import dev.hindsight.node.deploy.Deployment;
+import dev.hindsight.rdf.TermRules;
+import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The commands that change whom gateways trust, and by which certificates they are trusted. */

@@ -73,7 +73,9 @@ public final class QueryCommand implements Callable<Integer> {
           .ifPresent(
               count ->
                   System.err.println(
-                      "Reasoning did not use " + count + " of the schema's axioms; explain lists them."));
+                      "Reasoning did not use "
+                          + count
+                          + " of the schema's axioms; explain lists them."));
       String type = response.headers().firstValue("Content-Type").orElse("");
       boolean asTable = format == null ? Progress.onTerminal() : format == Format.TABLE;
       try (InputStream body = new BufferedInputStream(response.body())) {

@@ -1,8 +1,8 @@
 package dev.hindsight.cli.client;
 
-import java.util.List;
 import java.io.IOException;
 import java.net.http.HttpRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

@@ -25,7 +25,7 @@ public final class Origins {
   private static final String EXPOSED =
       "Hindsight-Version, Hindsight-Era, Hindsight-Served, Hindsight-Shape, Hindsight-Plan,"
           + " Hindsight-Plan-Source, Retry-After, Location, ETag, Preference-Applied,"
- + " Hindsight-Unused-Axioms, *";
+          + " Hindsight-Unused-Axioms, *";
 
   private final Set<String> allowed;
   private final boolean open;

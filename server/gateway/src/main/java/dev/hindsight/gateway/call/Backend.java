@@ -1,11 +1,11 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.gateway.reasoning.Reasoner;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Job;
 import dev.hindsight.gateway.outbound.Fetcher;
+import dev.hindsight.gateway.reasoning.Reasoner;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.sparql.reasoning.Entailment;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Term;
@@ -11,6 +10,7 @@ import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.Transaction;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.reasoning.Entailment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

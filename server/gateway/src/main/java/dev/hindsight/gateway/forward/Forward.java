@@ -1,10 +1,10 @@
 package dev.hindsight.gateway.forward;
 
-import dev.hindsight.sparql.reasoning.Entailment;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.sparql.QueryText;
+import dev.hindsight.sparql.reasoning.Entailment;
 
 /**
  * A query on its way to a holder. A message is its kind, the query's id, and then this.

@@ -1,7 +1,5 @@
 package dev.hindsight.gateway.forward;
 
-import dev.hindsight.gateway.access.Rights;
-import dev.hindsight.core.Release;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,7 +14,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Refusal;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Time;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.CallParser;

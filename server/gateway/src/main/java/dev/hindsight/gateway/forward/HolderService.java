@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.forward;
 
-import dev.hindsight.gateway.reasoning.Reader;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -19,6 +18,7 @@ import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.forward.Forward.Outcome;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.reasoning.Reader;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;

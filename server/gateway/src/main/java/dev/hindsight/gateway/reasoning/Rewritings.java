@@ -39,7 +39,8 @@ final class Rewritings {
           .executor(Runnable::run)
           .maximumWeight(MAX_BYTES)
           .<Key, Entry>weigher(
-              (key, entry) -> Math.clamp(key.bytes() + entry.rewriting.bytes(), 0, Integer.MAX_VALUE))
+              (key, entry) ->
+                  Math.clamp(key.bytes() + entry.rewriting.bytes(), 0, Integer.MAX_VALUE))
           .build();
 
   private volatile long bytes;
@@ -57,7 +58,10 @@ final class Rewritings {
 
   /** Drops those that would keep a schema or an identity alive. */
   void dropMadeFrom(Object rules) {
-    entries.asMap().keySet().removeIf(key -> rules.equals(key.schema) || rules.equals(key.identity));
+    entries
+        .asMap()
+        .keySet()
+        .removeIf(key -> rules.equals(key.schema) || rules.equals(key.identity));
     weigh();
   }
 

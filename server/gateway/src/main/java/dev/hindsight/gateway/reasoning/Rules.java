@@ -23,7 +23,11 @@ public final class Rules {
 
   /** With no {@code kept}, nothing that is made from them may outlast the request. */
   Rules(
-      Entailment asked, Schema schema, Identity identity, long readable, @Nullable Rewritings kept) {
+      Entailment asked,
+      Schema schema,
+      Identity identity,
+      long readable,
+      @Nullable Rewritings kept) {
     this.asked = asked;
     this.schema = schema;
     this.identity = identity;

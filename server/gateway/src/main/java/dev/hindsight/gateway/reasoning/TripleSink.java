@@ -43,7 +43,9 @@ final class TripleSink implements ResultSink {
         Term term = terms.term(columns[place][row]);
         Term earlier = known.putIfAbsent(term, term);
         triple[place] = earlier == null ? term : earlier;
-        more += (earlier == null ? BYTES_PER_TERM + term.bytes().length : 0) + (place == 1 ? 0 : term.bytes().length);
+        more +=
+            (earlier == null ? BYTES_PER_TERM + term.bytes().length : 0)
+                + (place == 1 ? 0 : term.bytes().length);
       }
       triples.add(new Axiom(triple[0], triple[1], triple[2]));
     }

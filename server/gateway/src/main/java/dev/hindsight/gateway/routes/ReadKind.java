@@ -12,7 +12,8 @@ import java.util.Set;
  * add others out of habit, which are ignored, unless they are known to ask for another answer too.
  */
 enum ReadKind {
-  QUERY("query default-graph-uri named-graph-uri store version base baseURI reasoning sameAs $NAME"),
+  QUERY(
+      "query default-graph-uri named-graph-uri store version base baseURI reasoning sameAs $NAME"),
   PLAN_OF_UPDATE("query using-graph-uri using-named-graph-uri"),
   GRAPH("graph default store only-store version"),
   LISTING("");

@@ -1,7 +1,5 @@
 package dev.hindsight.gateway.routes;
 
-import dev.hindsight.gateway.call.CallRules;
-import dev.hindsight.sparql.reasoning.Entailment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +11,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.CallRules;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.forward.Forwarder;
@@ -36,6 +35,7 @@ import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.sparql.QueryText;
+import dev.hindsight.sparql.reasoning.Entailment;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
 import java.util.HashMap;

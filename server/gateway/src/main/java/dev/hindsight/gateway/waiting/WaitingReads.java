@@ -1,16 +1,14 @@
 package dev.hindsight.gateway.waiting;
 
-import dev.hindsight.catalog.SchemaGraphs;
-import dev.hindsight.core.Term;
-import java.util.function.Predicate;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.SchemaGraphs;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Refusal;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.call.Call;
@@ -26,11 +24,13 @@ import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers reads, at once or when their answers have changed. */
@@ -199,8 +199,7 @@ public final class WaitingReads {
         answer.discard();
         forgetParsed.run();
         return Optional.of(
-            new Waiter(
-                first, watch, isSame, readable, wasWoken ? PAUSE_NANOS : 0, endNanos));
+            new Waiter(first, watch, isSame, readable, wasWoken ? PAUSE_NANOS : 0, endNanos));
       }
     }
 

@@ -1,7 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.query.cache.ResultCache;
-import dev.hindsight.gateway.reasoning.Reasoner;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.catalog.Catalog;
@@ -18,10 +16,12 @@ import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.outbound.AllowedAddresses;
 import dev.hindsight.gateway.outbound.Fetcher;
+import dev.hindsight.gateway.reasoning.Reasoner;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.query.cache.ResultCache;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.LocalNetworks;

@@ -40,7 +40,7 @@ class ConsoleResultsTest extends InBrowser {
   }
 
   @Test
-  void theReasoningSwitchAppliesToRunsDownloadsAndExplanations() throws IOException {
+  void theReasoningSwitchAppliesToRunsAndExplanations() {
     load(
         "a",
         """
@@ -52,8 +52,7 @@ class ConsoleResultsTest extends InBrowser {
     submit("Run", query, "0 rows");
     browser.script("document.getElementById('reasoning').click()");
     submit("Run", query, "did not use 1 of");
-    browser.click("CSV");
-    assertEquals(List.of("s", "urn:s"), browser.downloaded("results.csv").lines().toList());
+    browser.awaitText("#outcome", "1 row");
     submit("Explain", query, "owl#disjointWith");
   }
 

@@ -9,7 +9,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Derives entailed triples by applying each rule until nothing is new. Terms are N-Triples text. */
+/**
+ * Derives entailed triples by applying each rule until nothing is new. Terms are N-Triples text.
+ */
 final class Materializer {
   static final String TYPE = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
   static final String SUBCLASS = rdfs("subClassOf");

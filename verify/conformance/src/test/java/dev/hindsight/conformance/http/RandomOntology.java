@@ -98,7 +98,8 @@ record RandomOntology(Random random) {
       case 1 -> "SELECT ?a (COUNT(DISTINCT ?b) AS ?n) (COUNT(*) AS ?m) " + where + " GROUP BY ?a";
       case 2 -> "SELECT DISTINCT ?a ?b " + where + " ORDER BY ?a DESC(?b) LIMIT 4";
       case 3 -> "ASK " + where;
-      case 4 -> "CONSTRUCT { ?a %s ?b . %s <urn:v:saw> ?c } %s".formatted(property(), node(), where);
+      case 4 ->
+          "CONSTRUCT { ?a %s ?b . %s <urn:v:saw> ?c } %s".formatted(property(), node(), where);
       case 5 -> pick("DESCRIBE " + node(), "SELECT ?a " + where);
       default -> "SELECT ?a ?b ?c ?g " + where;
     };
@@ -113,14 +114,17 @@ record RandomOntology(Random random) {
       case 0, 1, 2, 3 -> first + " " + group(depth - 1);
       case 4 -> first + " OPTIONAL { " + group(depth - 1) + " }";
       case 5 -> first + " MINUS { " + group(depth - 1) + " }";
-      case 6 -> first + pick(" FILTER EXISTS { ", " FILTER NOT EXISTS { ") + group(depth - 1) + " }";
+      case 6 ->
+          first + pick(" FILTER EXISTS { ", " FILTER NOT EXISTS { ") + group(depth - 1) + " }";
       case 7 -> "{ " + first + " } UNION { " + group(depth - 1) + " }";
       case 8, 9 -> "GRAPH %s { %s }".formatted(pick("?g", "?g", "<urn:g:a>"), group(depth - 1));
       case 10 -> first + " FILTER(%s IN (%s))".formatted(variable(), nodes(4, ", "));
-      case 11 -> "VALUES %s { %s } %s".formatted(variable(), nodes(pick(3, 20), " "), group(depth - 1));
+      case 11 ->
+          "VALUES %s { %s } %s".formatted(variable(), nodes(pick(3, 20), " "), group(depth - 1));
       case 12 -> "{ SELECT DISTINCT ?a { " + group(depth - 1) + " } } " + first;
       case 13 -> "{ BIND(IRI(STR(%s)) AS ?a) } ?a %s ?b .".formatted(node(), property());
-      case 14 -> "?a <http://jena.apache.org/text#query> (%s 'red') . %s".formatted(property(), first);
+      case 14 ->
+          "?a <http://jena.apache.org/text#query> (%s 'red') . %s".formatted(property(), first);
       default -> first;
     };
   }

@@ -111,7 +111,8 @@ class ReasoningDifferentialTest {
         (graph, store) -> root.send("POST", "/claim?store=" + store + "&prefix=" + graph).ok());
     HOMES.keySet().forEach(graph -> graphs.put(graph, new LinkedHashSet<>()));
     for (String graph : graphs.keySet()) {
-      int count = graph.startsWith("urn:g") ? 22 : 1 + random.nextInt(graph.contains("links") ? 4 : 8);
+      int count =
+          graph.startsWith("urn:g") ? 22 : 1 + random.nextInt(graph.contains("links") ? 4 : 8);
       write("INSERT", graph, Stream.generate(() -> tripleFor(graph)).limit(count).toList());
     }
     write("INSERT", "urn:schema:b", draw.wideClass().toList());
@@ -175,7 +176,8 @@ class ReasoningDifferentialTest {
   /** Gives the version that it has read. */
   private String check(Client caller, String query, String parameters, List<String> expected) {
     Client.Reply reply = ask(caller, query, parameters);
-    String context = "seed %d: %s with %s, schema in %s".formatted(seed, query, parameters, schemaGraphs);
+    String context =
+        "seed %d: %s with %s, schema in %s".formatted(seed, query, parameters, schemaGraphs);
     assertEquals(200, reply.status(), () -> context + ": " + reply.body());
     assertEquals(expected, lines(reply), () -> context + ", on " + graphs);
     servers.add(reply.header("Hindsight-Served"));

@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** What surrounds reasoning and identity. {@link ReasoningDifferentialTest} checks their answers. */
+/**
+ * What surrounds reasoning and identity. {@link ReasoningDifferentialTest} checks their answers.
+ */
 class ReasoningTest extends OnSmallCluster {
   private static final String PREFIXES =
       """
@@ -38,7 +40,10 @@ class ReasoningTest extends OnSmallCluster {
   }
 
   private void useSchema(String... graphs) {
-    cluster.ledger().amend(SchemaGraphs.asSetting(Stream.of(graphs).map(Term::iri).toList())).join();
+    cluster
+        .ledger()
+        .amend(SchemaGraphs.asSetting(Stream.of(graphs).map(Term::iri).toList()))
+        .join();
   }
 
   private void insert(String store, String triples) {
@@ -129,14 +134,21 @@ class ReasoningTest extends OnSmallCluster {
 
   @Test
   void aNamedQueryTakesBoth() {
-    String text = "#+ parameters:\n#+   drug: {type: iri}\n" + PREFIXES + "SELECT ?c { $drug a ?c }";
+    String text =
+        "#+ parameters:\n#+   drug: {type: iri}\n" + PREFIXES + "SELECT ?c { $drug a ?c }";
     client.send("PUT", "/api/classes", "application/sparql-query", text).ok();
     insert("b", ":coumadin owl:sameAs :warfarin");
     String call = "/api/classes?format=csv&drug=urn:coumadin&";
     assertEquals(List.of(), rows(client.get(call + REASONING)));
     assertEquals(List.of("Drug", "Thinner"), rows(client.get(call + BOTH)));
     assertEquals(
-        1, client.get("/api/classes/explain?drug=urn:x&" + BOTH).ok().json().at("/reasoning/aliases").asInt());
+        1,
+        client
+            .get("/api/classes/explain?drug=urn:x&" + BOTH)
+            .ok()
+            .json()
+            .at("/reasoning/aliases")
+            .asInt());
   }
 
   @Test
@@ -164,11 +176,16 @@ class ReasoningTest extends OnSmallCluster {
     load(
         "a",
         IntStream.range(0, 20_000)
-            .mapToObj(at -> "<urn:s%d> <urn:%s> <urn:k%d> .\n".formatted(at, at % 2 == 0 ? "p" : "q", at % 4))
+            .mapToObj(
+                at ->
+                    "<urn:s%d> <urn:%s> <urn:k%d> .\n"
+                        .formatted(at, at % 2 == 0 ? "p" : "q", at % 4))
             .collect(Collectors.joining()));
     insert("b", ":p rdfs:subPropertyOf :r");
     String panel =
-        target("SELECT ?k (COUNT(*) AS ?n) { ?s :r ?k FILTER(REGEX(STR(?s), '^(.*)*s[0-9]+$')) } GROUP BY ?k", BOTH);
+        target(
+            "SELECT ?k (COUNT(*) AS ?n) { ?s :r ?k FILTER(REGEX(STR(?s), '^(.*)*s[0-9]+$')) } GROUP BY ?k",
+            BOTH);
     awaitView(panel, List.of("k0,5000", "k2,5000"));
     insert("b", ":q rdfs:subPropertyOf :r");
     awaitView(panel, List.of("k0,5000", "k1,5000", "k2,5000", "k3,5000"));
@@ -190,11 +207,13 @@ class ReasoningTest extends OnSmallCluster {
   @Test
   void longListsOfIdsAreMergedToo() {
     insert("b", ":id7 owl:sameAs :warfarin . :id8 owl:sameAs :warfarin");
-    String ids = IntStream.range(0, 3000).mapToObj(at -> ":id" + at).collect(Collectors.joining(" "));
+    String ids =
+        IntStream.range(0, 3000).mapToObj(at -> ":id" + at).collect(Collectors.joining(" "));
     Client csv = client.with("Accept", "text/csv");
     for (String list : List.of("VALUES ?d { %s }", "FILTER(?d IN (%s))")) {
       boolean isValues = list.startsWith("VALUES");
-      String query = "SELECT ?d { ?d a :Drug " + list.formatted(isValues ? ids : ids.replace(' ', ',')) + " }";
+      String query =
+          "SELECT ?d { ?d a :Drug " + list.formatted(isValues ? ids : ids.replace(' ', ',')) + " }";
       assertEquals(
           isValues ? List.of("id7", "id7") : List.of("id7"),
           rows(csv.send("POST", "/sparql?" + BOTH, "application/sparql-query", PREFIXES + query)));
@@ -214,7 +233,8 @@ class ReasoningTest extends OnSmallCluster {
     }
     String update = "INSERT { ?d a <urn:Seen> } WHERE { ?d a <urn:Drug> }";
     assertEquals(
-        400, client.send("POST", "/update?" + REASONING, "application/sparql-update", update).status());
+        400,
+        client.send("POST", "/update?" + REASONING, "application/sparql-update", update).status());
     assertFalse(client.quads().toString().contains("Seen"));
   }
 }

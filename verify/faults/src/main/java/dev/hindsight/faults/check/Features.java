@@ -1,6 +1,5 @@
 package dev.hindsight.faults.check;
 
-import dev.hindsight.faults.model.Ontology;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.faults.history.Backup;
@@ -13,6 +12,7 @@ import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.Route;
 import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.history.View.Shape;
+import dev.hindsight.faults.model.Ontology;
 import dev.hindsight.faults.model.Web;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.hindsight.faults.load;
 
-import dev.hindsight.faults.model.Ontology;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.Read;
@@ -8,6 +7,7 @@ import dev.hindsight.faults.history.Read.Mode;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
 import dev.hindsight.faults.model.Entries;
+import dev.hindsight.faults.model.Ontology;
 import dev.hindsight.faults.model.Web;
 import java.util.List;
 import java.util.Map;

@@ -99,7 +99,10 @@ final class Recorder {
       int gateway, View view, Mode mode, List<String> headers, Pace pace, Read.@Nullable Past past)
       throws InterruptedException {
     boolean isGet = view.shape() == View.Shape.GRAPH_GET;
-    String parameters = mode.parameters() + requests.parameters(view) + (past == null ? "" : "version=" + past.version() + "&");
+    String parameters =
+        mode.parameters()
+            + requests.parameters(view)
+            + (past == null ? "" : "version=" + past.version() + "&");
     Request request =
         isGet
             ? new Request("GET", requests.graphTarget(view.key(), false), GRAPH_HEADERS, "")

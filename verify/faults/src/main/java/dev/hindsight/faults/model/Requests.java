@@ -178,11 +178,7 @@ public final class Requests {
                   .formatted(rows("D ", quads(removed)), rows("A ", with(receipt, quads(added))));
           case Change.LoadFixtures _ -> lines(with(receipt, fixtures()));
           case Change.LoadNarrowForks _ -> lines(with(receipt, quads(Forks.NARROW)));
-          case Change.LoadWeb _ ->
-              lines(
-                  with(
-                      receipt,
-                      quads(Web.HOME, Web.triples())));
+          case Change.LoadWeb _ -> lines(with(receipt, quads(Web.HOME, Web.triples())));
           case Change.WriteAxioms _ ->
               "INSERT DATA " + block(with(receipt, quads(Ontology.HOME, Ontology.AXIOMS)));
           case Change.Classify(long kind) ->
