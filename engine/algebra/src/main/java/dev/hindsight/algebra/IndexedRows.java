@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record IndexedRows(Term packed, Index index) {
   /** By the array of a term's bytes. An index has the cells' places, and no reference to it. */
+  @SuppressWarnings("UndefinedEquals") // Only the very same array is meant to match.
   private static final Map<byte[], Index> INDEXES =
       Collections.synchronizedMap(new WeakHashMap<>());
 
