@@ -15,7 +15,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiFunction;
 
 /**
  * For a triple pattern, the branches of a union that matches each entailed triple at least once.
@@ -25,8 +24,14 @@ import java.util.function.BiFunction;
  * ?s :p ?o     =>     ?s :p ?o | ?s :subproperty ?o | ?o :inverse ?s | ?s :transitive+ ?o
  * ?s a :C      =>     ?s a ?c . values ?c { :C and its subclasses } | ?s :withDomain [] | ...
  * </pre>
+ *
+ * @param holdsSchema whether the pattern can reach the schema's own triples. A large hierarchy is
+ *     then walked in the indexes, which is several times as quick as a table of its classes.
  */
-record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols) {
+record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boolean holdsSchema) {
+  /** More share one pattern with a variable predicate, where each needs a value joined to it. */
+  private static final int MOST_SEPARATE_ROLES = 8;
+
   List<Algebra> of(Operand subject, Operand predicate, Operand object) {
     return predicate instanceof Operand.Variable any
         ? withAnyProperty(subject, any, object)
@@ -56,7 +61,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols) {
     }
     for (Role each : below) {
       if (!covered.contains(each)) {
-        branches.addAll(fromNoLiteral(from, List.of(each), step(from, each, to, withClasses)));
+        branches.addAll(direct(from, each, to, withClasses));
       }
     }
     return branches;
@@ -86,12 +91,19 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols) {
   }
 
   /** The triples of just this role. */
+  private List<Algebra> direct(Operand from, Role role, Operand to, boolean withClasses) {
+    return fromNoLiteral(from, List.of(role), step(from, role, to, withClasses));
+  }
+
+  private boolean hasEntailedClasses(Role role) {
+    return role.property().equals(schema.type().property()) && schema.entailsClasses();
+  }
+
+  /** The same as a step of a walk, which may lead from a literal. */
   private List<Algebra> step(Operand from, Role role, Operand to, boolean withClasses) {
     Operand subject = role.inverted() ? to : from;
     Operand object = role.inverted() ? from : to;
-    return withClasses
-            && role.property().equals(schema.type().property())
-            && schema.entailsClasses()
+    return withClasses && hasEntailedClasses(role)
         ? types(subject, object)
         : stored.of(subject, role.property(), object);
   }
@@ -116,36 +128,37 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols) {
   }
 
   private List<Algebra> members(Operand member, Operand ofClass) {
-    List<Term> classes = schema.classes().below(symbols.valueOf(ofClass));
+    Term named = symbols.valueOf(ofClass);
+    int most = walksStoredClasses() ? Symbols.MOST_INLINE_TERMS : Integer.MAX_VALUE;
+    List<Term> classes = schema.classes().below(named, most);
     List<Algebra> branches = new ArrayList<>();
     if (classes.size() == 1) {
       branches.addAll(edges(member, schema.type(), ofClass, false));
+    } else if (classes.size() > most) {
+      branches.addAll(inherited(member, ofClass, true));
     } else {
       Operand.Variable stated = symbols.variable();
       branches.addAll(withEach(edges(member, schema.type(), stated, false), stated, classes));
     }
     SortedSet<Role> typing = new TreeSet<>();
-    for (Term each : classes) {
-      schema.rolesWithDomain(each).forEach(role -> typing.addAll(schema.roles().below(role)));
-    }
+    schema.rolesWithDomain(named).forEach(role -> typing.addAll(schema.roles().below(role)));
     Operand.Variable other = symbols.variable();
-    typing.forEach(role -> branches.addAll(starts(member, role, other)));
+    // Transitivity adds no place where a role's triples start.
+    typing.forEach(role -> branches.addAll(direct(member, role, other, false)));
     return branches;
   }
 
   private List<Algebra> withAnyClass(Operand member, Operand.Variable ofClass) {
-    List<Algebra> branches = new ArrayList<>(edges(member, schema.type(), ofClass, false));
-    if (!branches.isEmpty() && !schema.classes().isEmpty()) {
-      Operand.Variable stated = symbols.variable();
-      Operand.Variable child = symbols.variable();
-      Operand.Variable parent = symbols.variable();
-      Algebra step = symbols.table(schema.subclasses(), child, parent);
-      branches.add(
-          Algebras.join(
-              List.of(
-                  Algebras.union(edges(member, schema.type(), stated, false)),
-                  new Algebra.Closure(
-                      stated, ofClass, step, child.slot(), parent.slot(), false, true))));
+    List<Algebra> branches = new ArrayList<>();
+    boolean inherits = !schema.classes().isEmpty();
+    // A walk of no steps between variables needs a stored node, and the least of a group may be
+    // none.
+    boolean isReflexive = inherits && walksStoredClasses() && stored.identity().isEmpty();
+    if (!isReflexive) {
+      branches.addAll(edges(member, schema.type(), ofClass, false));
+    }
+    if (inherits) {
+      branches.addAll(inherited(member, ofClass, isReflexive));
     }
     SortedMap<Role, List<Term>> domains = new TreeMap<>();
     for (Map.Entry<Role, List<Term>> declared : schema.domains().entrySet()) {
@@ -155,48 +168,112 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols) {
         }
       }
     }
-    Operand.Variable other = symbols.variable();
-    domains.forEach(
-        (role, own) ->
-            branches.addAll(
-                withEach(starts(member, role, other), ofClass, schema.classes().above(own))));
+    domains.replaceAll((_, own) -> schema.classes().above(own));
+    branches.addAll(withValuesOfRoles(member, symbols.variable(), ofClass, domains));
     return branches;
   }
 
-  /** Where a role's triples start. Transitivity adds no such place. */
-  private List<Algebra> starts(Operand from, Role role, Operand.Variable other) {
-    return fromNoLiteral(from, List.of(role), step(from, role, other, false));
+  private boolean walksStoredClasses() {
+    return holdsSchema && !schema.omitsLiterals();
+  }
+
+  /** The classes above those that are stated for a member. */
+  private List<Algebra> inherited(Operand member, Operand ofClass, boolean withStated) {
+    Operand.Variable stated = symbols.variable();
+    List<Algebra> types = edges(member, schema.type(), stated, false);
+    if (types.isEmpty()) {
+      return types;
+    }
+    Operand.Variable child = symbols.variable();
+    Operand.Variable parent = symbols.variable();
+    Algebra walk =
+        new Algebra.Closure(
+            stated,
+            ofClass,
+            toParent(child, parent),
+            child.slot(),
+            parent.slot(),
+            withStated,
+            true);
+    return List.of(Algebras.join(List.of(Algebras.union(types), walk)));
+  }
+
+  private Algebra toParent(Operand.Variable child, Operand.Variable parent) {
+    if (!walksStoredClasses()) {
+      return symbols.table(schema.subclasses(), child, parent);
+    }
+    Algebra step =
+        Algebras.union(
+            schema.subclassRoles().stream()
+                .flatMap(role -> step(child, role, parent, false).stream())
+                .toList());
+    List<Term> graphs = schema.graphs();
+    return graphs == null
+        ? step
+        : Algebras.union(
+            graphs.stream()
+                .<Algebra>map(graph -> new Algebra.Graph(symbols.parameter(graph), step))
+                .toList());
   }
 
   private List<Algebra> withAnyProperty(Operand from, Operand.Variable predicate, Operand to) {
     List<Algebra> branches = new ArrayList<>(stored.of(from, predicate, to));
-    BiFunction<Role, Boolean, List<Term>> above =
-        (role, withItself) ->
-            schema.roles().above(List.of(role)).stream()
-                .filter(it -> !it.inverted() && (withItself || !it.equals(role)))
-                .map(Role::property)
-                .filter(property -> property.kind() == TermKind.IRI)
-                .toList();
-    SortedSet<Role> roles = new TreeSet<>(schema.roles().lowerMembers());
-    roles.add(schema.type());
-    for (Role role : roles) {
-      boolean entailed =
-          role.property().equals(schema.type().property()) && schema.entailsClasses();
-      List<Term> properties =
-          entailed || stored.mayHave(role.property()) ? above.apply(role, entailed) : List.of();
-      if (!properties.isEmpty()) {
-        List<Algebra> own = fromNoLiteral(from, List.of(role), step(from, role, to, true));
-        branches.addAll(withEach(own, predicate, properties));
+    SortedMap<Role, List<Term>> properties = new TreeMap<>();
+    for (Role role : schema.roles().lowerMembers()) {
+      if (!hasEntailedClasses(role) && stored.mayHave(role.property())) {
+        List<Term> above = new ArrayList<>(propertiesAbove(role));
+        above.removeIf(property -> Role.of(property).equals(role));
+        properties.put(role, above);
+      }
+    }
+    branches.addAll(withValuesOfRoles(from, to, predicate, properties));
+    for (Role role : List.of(schema.type(), schema.type().inverse())) {
+      if (hasEntailedClasses(role) && !propertiesAbove(role).isEmpty()) {
+        branches.addAll(withEach(direct(from, role, to, true), predicate, propertiesAbove(role)));
       }
     }
     for (Term property : schema.transitive()) {
       for (Role role : List.of(Role.of(property), Role.of(property).inverse())) {
-        List<Term> properties = above.apply(role, true);
-        if (!properties.isEmpty()) {
+        if (!propertiesAbove(role).isEmpty()) {
           List<Algebra> walk = closure(from, schema.roles().below(role), to, true);
-          branches.addAll(withEach(walk, predicate, properties));
+          branches.addAll(withEach(walk, predicate, propertiesAbove(role)));
         }
       }
+    }
+    return branches;
+  }
+
+  /** The predicates that each of a role's triples has. */
+  private List<Term> propertiesAbove(Role role) {
+    return schema.roles().above(List.of(role)).stream()
+        .filter(it -> !it.inverted() && it.property().kind() == TermKind.IRI)
+        .map(Role::property)
+        .toList();
+  }
+
+  /**
+   * The stored triples of some roles, each joined with the values that its role gives a variable.
+   */
+  private List<Algebra> withValuesOfRoles(
+      Operand from, Operand to, Operand.Variable variable, SortedMap<Role, List<Term>> values) {
+    List<Algebra> branches = new ArrayList<>();
+    for (boolean inverted : List.of(false, true)) {
+      SortedMap<Role, List<Term>> own = new TreeMap<>(values);
+      own.entrySet().removeIf(it -> it.getKey().inverted() != inverted || it.getValue().isEmpty());
+      if (own.size() <= MOST_SEPARATE_ROLES) {
+        own.forEach(
+            (role, terms) ->
+                branches.addAll(withEach(direct(from, role, to, false), variable, terms)));
+        continue;
+      }
+      List<Term> cells = new ArrayList<>();
+      own.forEach((role, terms) -> terms.forEach(it -> cells.addAll(List.of(role.property(), it))));
+      Operand.Variable property = symbols.variable();
+      List<Algebra> triples = stored.of(inverted ? to : from, property, inverted ? from : to);
+      branches.addAll(
+          joinedTo(
+              fromNoLiteral(from, List.copyOf(own.keySet()), triples),
+              symbols.table(cells, property, variable)));
     }
     return branches;
   }
@@ -204,10 +281,10 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols) {
   /** Joins a variable's values to each branch. */
   private List<Algebra> withEach(
       List<Algebra> branches, Operand.Variable variable, List<Term> values) {
-    if (branches.isEmpty()) {
-      return branches;
-    }
-    Algebra rows = symbols.oneOf(variable, values);
+    return branches.isEmpty() ? branches : joinedTo(branches, symbols.oneOf(variable, values));
+  }
+
+  private static List<Algebra> joinedTo(List<Algebra> branches, Algebra rows) {
     return branches.stream().map(branch -> Algebras.join(List.of(branch, rows))).toList();
   }
 }

@@ -79,6 +79,7 @@ public record Entailment(boolean reasoning, List<Term> sameAs) {
         .anyMatch(
             part ->
                 part instanceof Algebra.Table
+                    || part instanceof Algebra.PathSearch
                     || (part instanceof Algebra.Values values && values.rows().size() > 1));
   }
 

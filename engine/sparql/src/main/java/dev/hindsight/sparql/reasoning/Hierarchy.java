@@ -41,18 +41,23 @@ final class Hierarchy<T extends Comparable<T>> {
 
   /** With the member itself. */
   List<T> below(T member) {
-    return reached(List.of(member), children);
+    return below(member, Integer.MAX_VALUE);
+  }
+
+  /** The same, or any of them that are more than {@code most}. */
+  List<T> below(T member, int most) {
+    return reached(List.of(member), children, most);
   }
 
   /** With the members themselves. */
   List<T> above(List<T> members) {
-    return reached(members, parents);
+    return reached(members, parents, Integer.MAX_VALUE);
   }
 
-  private List<T> reached(List<T> starts, Map<T, List<T>> edges) {
+  private List<T> reached(List<T> starts, Map<T, List<T>> edges, int most) {
     Set<T> seen = new HashSet<>(starts);
     List<T> found = new ArrayList<>(seen);
-    for (int at = 0; at < found.size(); at++) {
+    for (int at = 0; at < found.size() && found.size() <= most; at++) {
       for (T next : edges.getOrDefault(found.get(at), List.of())) {
         if (seen.add(next)) {
           found.add(next);

@@ -53,6 +53,12 @@ final class QueryConstants {
     return !identity.isEmpty() && (call.function().equals("iri") || call.function().equals("uri"));
   }
 
+  /** The same for any part of an expression. */
+  boolean computesIri(Expression expression) {
+    return expression instanceof Expression.Call call
+        && (mayComputeAlias(call) || call.arguments().stream().anyMatch(this::computesIri));
+  }
+
   /** Extends a pattern's solutions by the least of the group of a call's value. */
   Algebra bindLeast(Algebra input, Operand.Variable target, Expression.Call call) {
     Operand.Variable computed = symbols.variable();

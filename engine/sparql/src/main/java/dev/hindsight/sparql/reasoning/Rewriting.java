@@ -39,7 +39,7 @@ public final class Rewriting {
   /**
    * Rewrites a query's shape.
    *
-   * @param holdsSchema whether the query's default graph has all the triples of the schema
+   * @param holdsSchema whether the query reads all that its caller may, and so the schema's triples
    */
   public static Rewriting of(
       ParsedQuery query, Schema schema, Identity identity, StoredData data, boolean holdsSchema) {
@@ -49,7 +49,9 @@ public final class Rewriting {
           Symbols symbols = new Symbols(old.slots(), query.parameters());
           var root =
               new ShapeRewriter(schema, identity, data, symbols)
-                  .rewrite(old.root(), new ShapeRewriter.Context(holdsSchema, false, false));
+                  .rewrite(
+                      old.root(),
+                      new ShapeRewriter.Context(holdsSchema, false, !old.readers().isEmpty()));
           List<Term> all = symbols.parameters();
           List<Term> indexes = IntStream.range(0, all.size()).mapToObj(Term::integer).toList();
           return new Rewriting(

@@ -31,6 +31,7 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What some axioms say of classes and properties.
@@ -43,11 +44,12 @@ import java.util.stream.Stream;
  */
 public final class Schema {
   /** Entails nothing, not even that {@code rdfs:subClassOf} is transitive. */
-  public static final Schema NONE = new Schema(Identity.NONE);
+  public static final Schema NONE = new Schema(Identity.NONE, null);
 
   private static final int LISTED_UNUSED = 20;
 
   private final Identity identity;
+  private final @Nullable List<Term> graphs;
   private final Role type;
   private final Hierarchy<Role> roles = new Hierarchy<>();
   private final Hierarchy<Term> classes = new Hierarchy<>();
@@ -57,18 +59,25 @@ public final class Schema {
 
   private IndexedRows subclasses = IndexedRows.of(2, List.of());
   private List<String> firstUnused = List.of();
+  private boolean omitsLiterals;
   private int unusedCount;
   private int axiomCount;
 
-  private Schema(Identity identity) {
+  private Schema(Identity identity, @Nullable List<Term> graphs) {
+    this.graphs = graphs;
     this.identity = identity;
     type = roleOf(TYPE);
   }
 
-  /** From triples as they are stored. Each term counts as the least of its group. */
-  public static Schema of(Collection<Axiom> stored, Identity identity) {
-    Schema schema = new Schema(identity);
-    schema.new Reading(stored).run();
+  /**
+   * From triples as they are stored. Each term counts as the least of its group.
+   *
+   * @param graphs those that hold them, or null if they are those of all graphs
+   */
+  public static Schema of(
+      Collection<Axiom> stored, Identity identity, @Nullable List<Term> graphs) {
+    Schema schema = new Schema(identity, graphs);
+    schema.new Reading(new HashSet<>(stored)).run();
     return schema;
   }
 
@@ -109,6 +118,20 @@ public final class Schema {
     return firstUnused;
   }
 
+  @Nullable List<Term> graphs() {
+    return graphs;
+  }
+
+  /** The roles whose triples lead from a class to one above it. */
+  List<Role> subclassRoles() {
+    return roles.below(roleOf(SUBCLASS));
+  }
+
+  /** Whether some triple of an axiom's form is left out, since it has a literal. */
+  boolean omitsLiterals() {
+    return omitsLiterals;
+  }
+
   Role type() {
     return type;
   }
@@ -134,6 +157,7 @@ public final class Schema {
     return domains;
   }
 
+  /** Those whose domain is this class or one below it. */
   List<Role> rolesWithDomain(Term domain) {
     return rolesByDomain.getOrDefault(domain, List.of());
   }
@@ -165,6 +189,7 @@ public final class Schema {
                 identity.least(axiom.subject()),
                 identity.least(axiom.predicate()),
                 identity.least(axiom.object()));
+        omitsLiterals |= axiom.object().kind().isLiteral();
         if (axiom.object().kind().isLiteral()
             || UNUSED_PREDICATES.contains(axiom.predicate())
             || (axiom.predicate().equals(TYPE) && UNUSED_CLASSES.contains(axiom.object()))) {
@@ -188,6 +213,7 @@ public final class Schema {
           unused.add(new Axiom(role.property(), type.property(), TRANSITIVE));
         }
       }
+      forEach(SUBCLASS, classes::add);
       for (Term side : List.of(DOMAIN, RANGE)) {
         forEach(
             side,
@@ -197,11 +223,12 @@ public final class Schema {
                 unused.add(new Axiom(property, side, domain));
               } else {
                 domains.computeIfAbsent(role, _ -> new ArrayList<>(1)).add(domain);
-                rolesByDomain.computeIfAbsent(domain, _ -> new ArrayList<>(1)).add(role);
+                for (Term each : classes.above(List.of(domain))) {
+                  rolesByDomain.computeIfAbsent(each, _ -> new ArrayList<>(1)).add(role);
+                }
               }
             });
       }
-      forEach(SUBCLASS, classes::add);
       List<Term> cells = new ArrayList<>();
       classes.forEachEdge((child, parent) -> cells.addAll(List.of(child, parent)));
       subclasses = IndexedRows.of(2, cells);

@@ -6,7 +6,6 @@ import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.text.Search;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,50 +17,73 @@ final class ShapeRewriter {
   /**
    * What surrounds a pattern.
    *
-   * @param holdsSchema whether its graph has the schema's triples, so that each class is a node
-   * @param substituted whether an EXISTS may give its variables values
-   * @param ignoresRepeats whether it is in a path's step, whose repeated solutions do not count
+   * @param holdsSchema whether its graph is all that the caller may read, and so has the schema
+   * @param substituted whether an EXISTS or a LATERAL may give its variables values
+   * @param ignoresRepeats whether it cannot matter how often a solution comes. A pattern is then a
+   *     plain union, whose repeats a plan may merge wherever that pays.
    */
-  record Context(boolean holdsSchema, boolean substituted, boolean ignoresRepeats) {}
+  record Context(boolean holdsSchema, boolean substituted, boolean ignoresRepeats) {
+    Context ignoringRepeats(boolean ignores) {
+      return new Context(holdsSchema, substituted, ignores);
+    }
+
+    /** For an operator's operands. One that draws at random does so for each repeat. */
+    Context below(Algebra operator) {
+      boolean ignores =
+          switch (operator) {
+            case Algebra.Distinct _ -> true;
+            case Algebra.Group it -> it.aggregates().stream().allMatch(Aggregate::ignoresRepeats);
+            case Algebra.Window it -> it.offset() == 0 && it.limit() <= 1;
+            default -> ignoresRepeats;
+          };
+      return ignoringRepeats(
+          ignores && operator.expressions().stream().allMatch(Expression::isDeterministic));
+    }
+  }
 
   private final Schema schema;
   private final Identity identity;
   private final Symbols symbols;
-  private final EntailedTriples entailed;
+  private final MergedTriples stored;
   private final QueryConstants constants;
 
   ShapeRewriter(Schema schema, Identity identity, StoredData data, Symbols symbols) {
     this.schema = schema;
     this.identity = identity;
     this.symbols = symbols;
-    entailed = new EntailedTriples(schema, new MergedTriples(identity, data, symbols), symbols);
+    stored = new MergedTriples(identity, data, symbols);
     constants = new QueryConstants(identity, symbols);
   }
 
-  Algebra rewrite(Algebra algebra, Context context) {
+  Algebra rewrite(Algebra algebra, Context around) {
+    Context context = around.below(algebra);
     return switch (algebra) {
-      case Algebra.Triple triple -> triple(triple, List.of(), context);
+      case Algebra.Triple triple -> triple(triple, new ArrayList<>(), context);
       case Algebra.Closure path -> path(path, List.of(), context);
-      case Algebra.Join(var inputs) ->
-          Algebras.join(
-              inputs.stream()
-                  .map(
-                      input ->
-                          input instanceof Algebra.Closure path
-                              ? path(path, inputs, context)
-                              : rewrite(input, context))
-                  .toList());
+      case Algebra.Join(var inputs) -> join(inputs, new ArrayList<>(), context);
       case Algebra.Union(var inputs) ->
           Algebras.union(inputs.stream().map(input -> rewrite(input, context)).toList());
+      case Algebra.PathSearch it ->
+          it.with(
+              constants.least(it.source()),
+              constants.least(it.destination()),
+              rewrite(it.edge(), new Context(context.holdsSchema, false, true)));
+      case Algebra.Lateral(var left, var right) ->
+          new Algebra.Lateral(
+              // The right side may draw at random for each repeat.
+              rewrite(left, context.ignoringRepeats(false)),
+              rewrite(right, new Context(context.holdsSchema, true, context.ignoresRepeats)));
+      case Algebra.ForEach(int slot, var parameter, var input) ->
+          new Algebra.ForEach(slot, parameter, rewrite(input, context));
       case Algebra.LeftJoin it -> optional(it, context);
       case Algebra.Minus(var left, var right) ->
-          new Algebra.Minus(rewrite(left, context), rewrite(right, context));
-      case Algebra.Filter(Algebra.Triple triple, var conditions) when areSearches(conditions) ->
-          triple(triple, conditions, context);
+          new Algebra.Minus(rewrite(left, context), rewrite(right, context.ignoringRepeats(true)));
       case Algebra.Filter(var input, var conditions) -> {
-        Solutions rows = new Solutions(rewrite(input, context), context);
-        List<Expression> tests = rows.values(conditions);
-        yield new Algebra.Filter(rows.pattern, tests);
+        List<Expression> rest = new ArrayList<>(conditions);
+        List<Algebra> joined = input instanceof Algebra.Join it ? it.inputs() : List.of(input);
+        Solutions rows = new Solutions(join(joined, rest, context), context);
+        List<Expression> tests = rows.values(rest);
+        yield Algebras.filter(rows.pattern, tests);
       }
       case Algebra.Extend(var input, int slot, var value) -> {
         Solutions rows = new Solutions(rewrite(input, context), context);
@@ -97,32 +119,56 @@ final class ShapeRewriter {
     };
   }
 
-  /** A search's index serves only a filter that stands right on its pattern. */
-  private static boolean areSearches(List<Expression> conditions) {
-    return conditions.stream()
-        .allMatch(
-            condition ->
-                condition instanceof Expression.Call call
-                    && call.function().equals(Search.MATCHES)
-                    && call.arguments().stream().allMatch(Operand.class::isInstance));
+  /** It takes out of the conditions those that it has tested. */
+  private Algebra join(List<Algebra> inputs, List<Expression> conditions, Context context) {
+    List<Algebra> rewritten = new ArrayList<>();
+    for (Algebra input : inputs) {
+      rewritten.add(
+          switch (input) {
+            case Algebra.Triple triple -> triple(triple, conditions, context);
+            case Algebra.Closure path -> path(path, inputs, context);
+            default -> rewrite(input, context);
+          });
+    }
+    return Algebras.join(rewritten);
   }
 
+  /** A condition on its variables alone moves into each branch, where an index may serve it. */
   private Algebra triple(Algebra.Triple triple, List<Expression> conditions, Context context) {
     Operand subject = constants.least(triple.subject());
     Operand predicate = constants.least(triple.predicate());
     Operand object = constants.least(triple.object());
-    List<Algebra> branches =
-        branchesOf(subject, predicate, object).stream()
-            .map(branch -> Algebras.filter(branch, conditions))
+    List<Algebra> branches = branchesOf(subject, predicate, object, context);
+    if (branches.equals(List.of(new Algebra.Triple(subject, predicate, object)))) {
+      return branches.getFirst();
+    }
+    List<Expression> own =
+        conditions.stream()
+            .filter(it -> it.isDeterministic() && !it.hasExists() && !constants.computesIri(it))
+            .filter(it -> it.slots().findAny().isPresent())
+            .filter(it -> it.slots().allMatch(slot -> mentions(triple, slot)))
             .toList();
+    conditions.removeAll(own);
+    List<Expression> tests = new Solutions(triple, context).values(own);
+    List<Algebra> tested = branches.stream().map(it -> Algebras.filter(it, tests)).toList();
     return context.ignoresRepeats
-        ? Algebras.union(branches)
-        : Algebras.distinct(branches, subject, predicate, object);
+        ? Algebras.union(tested)
+        : Algebras.distinct(tested, subject, predicate, object);
+  }
+
+  private static boolean mentions(Algebra.Triple triple, int slot) {
+    Operand variable = new Operand.Variable(slot);
+    return hasEnd(triple, variable) || triple.predicate().equals(variable);
+  }
+
+  private EntailedTriples entailed(Context context) {
+    return new EntailedTriples(schema, stored, symbols, context.holdsSchema);
   }
 
   /** Where nothing can match, the pattern itself says so. */
-  private List<Algebra> branchesOf(Operand subject, Operand predicate, Operand object) {
-    List<Algebra> branches = entailed.of(subject, predicate, object);
+  private List<Algebra> branchesOf(
+      Operand subject, Operand predicate, Operand object, Context context) {
+    List<Algebra> branches = entailed(context).of(subject, predicate, object);
     return branches.isEmpty() ? List.of(new Algebra.Triple(subject, predicate, object)) : branches;
   }
 
@@ -142,7 +188,7 @@ final class ShapeRewriter {
     List<Algebra> branches = new ArrayList<>();
     branches.add(
         new Algebra.Closure(from, to, step, path.from(), path.to(), false, path.transitive()));
-    branches.add(noSteps(from, to, neighbours));
+    branches.add(noSteps(from, to, neighbours, context));
     if (context.substituted) {
       // From a value that is given, a walk of no steps needs no node.
       branches.add(alsoAs(given(from), from, to));
@@ -154,7 +200,8 @@ final class ShapeRewriter {
   /**
    * Where a joined pattern binds an end, only its nodes can matter, and they are quicker to find.
    */
-  private Algebra noSteps(Operand.Variable from, Operand.Variable to, List<Algebra> neighbours) {
+  private Algebra noSteps(
+      Operand.Variable from, Operand.Variable to, List<Algebra> neighbours, Context context) {
     Algebra.Triple binder =
         neighbours.stream()
             .flatMap(it -> it instanceof Algebra.Triple triple ? Stream.of(triple) : Stream.empty())
@@ -162,7 +209,7 @@ final class ShapeRewriter {
             .min(Comparator.comparingLong(ShapeRewriter::variablesIn))
             .orElse(null);
     if (binder == null) {
-      return alsoAs(Algebras.union(entailed.nodes(from)), from, to);
+      return alsoAs(Algebras.union(entailed(context).nodes(from)), from, to);
     }
     Operand.Variable end = hasEnd(binder, from) ? from : to;
     UnaryOperator<Operand> own =
@@ -172,7 +219,10 @@ final class ShapeRewriter {
                 : constants.least(place);
     List<Algebra> nodes =
         branchesOf(
-            own.apply(binder.subject()), own.apply(binder.predicate()), own.apply(binder.object()));
+            own.apply(binder.subject()),
+            own.apply(binder.predicate()),
+            own.apply(binder.object()),
+            context);
     return alsoAs(Algebras.union(nodes), end, end.equals(from) ? to : from);
   }
 
@@ -226,7 +276,7 @@ final class ShapeRewriter {
       return switch (expression) {
         case Operand operand -> constants.least(operand);
         case Expression.Exists(Algebra inner) ->
-            new Expression.Exists(rewrite(inner, new Context(context.holdsSchema, true, false)));
+            new Expression.Exists(rewrite(inner, new Context(context.holdsSchema, true, true)));
         case Expression.Call(String function, var arguments) -> {
           Expression.Call call = new Expression.Call(function, values(arguments));
           if (!constants.mayComputeAlias(call)) {

@@ -6,19 +6,16 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Numbers the variables and parameters that one rewriting adds to a shape's own. */
 final class Symbols {
   /** A longer list is one parameter, so that lists of similar length share a shape. */
-  private static final int MOST_INLINE_TERMS = 16;
+  static final int MOST_INLINE_TERMS = 16;
 
   private final List<Term> parameters;
   private final IdentityHashMap<IndexedRows, Operand> tables = new IdentityHashMap<>();
-  private final Map<List<Term>, IndexedRows> lists = new HashMap<>();
   private int slots;
   private long addedBytes;
 
@@ -56,13 +53,14 @@ final class Symbols {
       return new Algebra.Values(
           List.of(variable.slot()), terms.stream().map(it -> List.of(parameter(it))).toList());
     }
-    IndexedRows rows = lists.get(terms);
-    if (rows == null) {
-      rows = IndexedRows.of(1, terms);
-      lists.put(terms, rows);
-      addedBytes += rows.bytes();
-    }
-    return table(rows, variable);
+    return table(terms, variable);
+  }
+
+  /** From the cells, row by row. */
+  Algebra table(List<Term> cells, Operand.Variable... columns) {
+    IndexedRows rows = IndexedRows.of(columns.length, cells);
+    addedBytes += rows.bytes();
+    return table(rows, columns);
   }
 
   Algebra table(IndexedRows rows, Operand.Variable... columns) {

@@ -16,6 +16,7 @@ import dev.hindsight.sparql.reasoning.Entailment;
 import dev.hindsight.sparql.reasoning.Identity;
 import dev.hindsight.sparql.reasoning.Schema;
 import dev.hindsight.wire.Fiber;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -166,17 +167,41 @@ public final class Reasoner implements MemoryAccount.Cache {
   /** An axiom may name a further predicate for axioms, so it reads until none is new. */
   private Read readSchema(Key key, Identity identity, Reader reader) {
     CatalogData data = new CatalogData(reader.read().summary(), key.readable, Identity.NONE);
-    Schema schema = Schema.of(List.of(), identity);
+    Schema schema = Schema.of(List.of(), identity, null);
     while (true) {
-      Query query = reader.query(schema.query(data::mayHave), key.graphs);
-      boolean mayKeep = !readsBarred(query, reader);
-      TripleSink axioms = read(query, reader);
-      schema = Fiber.offload(axioms.triples().size(), () -> Schema.of(axioms.triples(), identity));
-      if (schema.query(data::mayHave).shape().equals(query.shape())) {
+      Canonical wanted = schema.query(data::mayHave);
+      boolean mayKeep = !readsBarred(reader.query(wanted, key.graphs), reader);
+      TripleSink axioms = new TripleSink(reader.memory());
+      List<Term> sources = readEach(wanted, key.graphs, reader, axioms);
+      schema =
+          Fiber.offload(
+              axioms.triples().size(), () -> Schema.of(axioms.triples(), identity, sources));
+      if (schema.query(data::mayHave).shape().equals(wanted.shape())) {
         return new Read(schema, schema.query(_ -> true), axioms.bytes(), mayKeep);
       }
       axioms.reset();
     }
+  }
+
+  /**
+   * Reads some graphs, or all for null, and gives those that had a triple. A rewritten query may
+   * name just these, since the caller may be unable to read the others.
+   */
+  private @Nullable List<Term> readEach(
+      Canonical wanted, @Nullable List<Term> graphs, Reader reader, TripleSink all) {
+    if (graphs == null) {
+      all.take(read(reader.query(wanted, null), reader));
+      return null;
+    }
+    List<Term> sources = new ArrayList<>();
+    for (Term graph : graphs) {
+      TripleSink own = read(reader.query(wanted, List.of(graph)), reader);
+      if (!own.triples().isEmpty()) {
+        sources.add(graph);
+        all.take(own);
+      }
+    }
+    return sources;
   }
 
   private boolean readsBarred(Query query, Reader reader) {

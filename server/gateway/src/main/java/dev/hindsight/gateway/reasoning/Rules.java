@@ -37,7 +37,7 @@ public final class Rules {
 
   /** For a query of the stores in a mask, at a catalog of these rules' version. */
   public Rewriting rewriting(ParsedQuery query, Dataset dataset, Catalog read, long stores) {
-    boolean holdsSchema = dataset.defaultGraphs() == null && stores == readable;
+    boolean holdsSchema = dataset.equals(Dataset.EVERYTHING) && stores == readable;
     Supplier<Rewriting> anew =
         () ->
             Fiber.offload(

@@ -34,6 +34,12 @@ final class TripleSink implements ResultSink {
     return bytes;
   }
 
+  /** Takes over what another has gathered and booked. */
+  void take(TripleSink other) {
+    triples.addAll(other.triples);
+    bytes += other.bytes;
+  }
+
   @Override
   public void rows(int[][] columns, int count, Terms terms) {
     long more = (long) BYTES_PER_TRIPLE * count;

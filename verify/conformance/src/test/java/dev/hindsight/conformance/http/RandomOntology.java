@@ -13,10 +13,10 @@ import static dev.hindsight.conformance.http.Materializer.TRANSITIVE;
 import static dev.hindsight.conformance.http.Materializer.TYPE;
 
 import dev.hindsight.conformance.http.Materializer.Triple;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Draws axioms, data, links and queries over so few terms that cycles and repeats are common. */
@@ -65,12 +65,20 @@ record RandomOntology(Random random) {
     };
   }
 
-  /** More subclasses than a shape lists one by one, and a member of one of them. */
-  Stream<Triple> wideClass() {
+  /** More subclasses, and perhaps more properties, than a shape lists one by one. */
+  List<Triple> wideHierarchies() {
     String top = type();
-    return Stream.concat(
-        IntStream.range(0, 20).mapToObj(at -> new Triple("<urn:w:" + at + ">", SUBCLASS, top)),
-        Stream.of(new Triple(node(), TYPE, "<urn:w:3>")));
+    List<Triple> triples = new ArrayList<>(List.of(new Triple(node(), TYPE, "<urn:w:3>")));
+    for (int at = 0; at < 20; at++) {
+      triples.add(new Triple("<urn:w:" + at + ">", SUBCLASS, top));
+    }
+    String upper = property();
+    for (int at = pick(0, 10); at > 0; at--) {
+      triples.add(new Triple("<urn:x:" + at + ">", SUBPROPERTY, upper));
+      triples.add(new Triple(node(), "<urn:x:" + at + ">", pick(node(), node(), literal())));
+    }
+    triples.add(new Triple(upper, pick(DOMAIN, RANGE), type()));
+    return triples;
   }
 
   Triple fact() {
@@ -97,6 +105,8 @@ record RandomOntology(Random random) {
       case 0 -> "SELECT (COUNT(*) AS ?n) " + where;
       case 1 -> "SELECT ?a (COUNT(DISTINCT ?b) AS ?n) (COUNT(*) AS ?m) " + where + " GROUP BY ?a";
       case 2 -> "SELECT DISTINCT ?a ?b " + where + " ORDER BY ?a DESC(?b) LIMIT 4";
+      case 6 -> "SELECT ?a (COUNT(DISTINCT ?b) AS ?n) (MAX(?c) AS ?m) " + where + " GROUP BY ?a";
+      case 7 -> "SELECT DISTINCT ?a { { SELECT ?a ?b " + where + " ORDER BY ?a ?b LIMIT 3 } }";
       case 3 -> "ASK " + where;
       case 4 ->
           "CONSTRUCT { ?a %s ?b . %s <urn:v:saw> ?c } %s".formatted(property(), node(), where);
@@ -110,7 +120,7 @@ record RandomOntology(Random random) {
     if (depth == 0) {
       return first;
     }
-    return switch (random.nextInt(18)) {
+    return switch (random.nextInt(21)) {
       case 0, 1, 2, 3 -> first + " " + group(depth - 1);
       case 4 -> first + " OPTIONAL { " + group(depth - 1) + " }";
       case 5 -> first + " MINUS { " + group(depth - 1) + " }";
@@ -125,8 +135,31 @@ record RandomOntology(Random random) {
       case 13 -> "{ BIND(IRI(STR(%s)) AS ?a) } ?a %s ?b .".formatted(node(), property());
       case 14 ->
           "?a <http://jena.apache.org/text#query> (%s 'red') . %s".formatted(property(), first);
+      case 15 ->
+          "%s %s FILTER(STR(%s) > 'urn:n:1') FILTER(?b != %s)"
+              .formatted(first, pattern(), variable(), node());
+      case 16 -> "?a %s ?c LATERAL { %s }".formatted(property(), group(depth - 1));
+      case 17 ->
+          "?a %s [] LATERAL { SELECT ?a ?b { %s } ORDER BY ?b LIMIT 2 }"
+              .formatted(property(), first);
+      case 18 -> "{ " + search() + " }";
       default -> first;
     };
+  }
+
+  private String search() {
+    return """
+    SERVICE path:search { [] path:findPath path:%s ; path:sourceNode %s ; path:destinationNode %s ;
+      path:maxPathLength 2 ; path:startNode ?a ; path:endNode ?b ; path:pathIndex ?g %s }"""
+        .formatted(
+            pick("shortestPath", "allPaths"),
+            node(),
+            node(),
+            pick(
+                "; path:propertyBinding ?c",
+                "; path:propertyBinding ?c . ?a " + property() + " ?b",
+                ". ?a " + property() + " ?b"))
+        .replaceAll("path:(\\w+)", "<http://www.ontotext.com/path#$1>");
   }
 
   private String nodes(int count, String separator) {

@@ -115,7 +115,7 @@ class ReasoningDifferentialTest {
           graph.startsWith("urn:g") ? 22 : 1 + random.nextInt(graph.contains("links") ? 4 : 8);
       write("INSERT", graph, Stream.generate(() -> tripleFor(graph)).limit(count).toList());
     }
-    write("INSERT", "urn:schema:b", draw.wideClass().toList());
+    write("INSERT", "urn:schema:b", draw.wideHierarchies());
   }
 
   private Triple tripleFor(String graph) {
