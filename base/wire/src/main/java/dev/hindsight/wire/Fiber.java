@@ -249,7 +249,7 @@ public final class Fiber extends ScheduledFiber {
         && RunQueue.of(fiber.loop).hasLightWork(Time.nanos());
   }
 
-  /** The same, with what it was {@linkplain #charge charged}. */
+  /** The calling fiber's {@link #usedNanos}, with what it was {@linkplain #charge charged}. */
   public static long chargedNanos() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber
         ? fiber.usedNanos + fiber.elsewhereNanos
@@ -266,7 +266,14 @@ public final class Fiber extends ScheduledFiber {
         : now;
   }
 
-  /** The same, with a wait that is under way, as a clock that any code on its loop may read. */
+  /** The calling fiber's {@link #chargedNanos}, as a clock that any code on its loop may read. */
+  public static LongSupplier workClock() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber
+        ? () -> fiber.usedNanos + fiber.elsewhereNanos
+        : () -> 0;
+  }
+
+  /** The calling fiber's {@link #queuedNanos} with a wait that is under way, as such a clock. */
   public static LongSupplier queueClock() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber
         ? () -> fiber.queuedNanos + (fiber.isReady ? Time.nanos() - fiber.readyNanos : 0)

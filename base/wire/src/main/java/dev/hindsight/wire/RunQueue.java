@@ -147,6 +147,7 @@ public final class RunQueue {
   private double longShare = 1;
   private double coreShare = 1;
   private long meteredNanos = ranUntilNanos;
+  private long shortOfCoreNanos = ranUntilNanos - 2 * STARVED_NANOS;
   private long restUntilNanos = ranUntilNanos;
 
   /** Until then the loop has work of its own, for all that other threads know. */
@@ -248,7 +249,7 @@ public final class RunQueue {
 
   /** Whether the loop has lately had a core for less than half of the time that it wanted one. */
   public boolean isShortOfCore(long now) {
-    return coreShare < 0.5 && now - meteredNanos < STARVED_NANOS;
+    return now - shortOfCoreNanos < STARVED_NANOS;
   }
 
   /** The one that a fiber counts in, unless it is long. */
@@ -286,6 +287,9 @@ public final class RunQueue {
         Math.min(0.25, (double) nanos / (light.isCold() ? WINDOW_NANOS : REMEMBERED_NANOS));
     coreShare += ((double) coreNanos / (double) Math.max(1, nanos) - coreShare) * weight;
     meteredNanos = ranUntilNanos;
+    if (coreShare < 0.5) {
+      shortOfCoreNanos = meteredNanos;
+    }
   }
 
   boolean hasLightWork(long now) {

@@ -37,6 +37,13 @@ public interface Congestion {
     return false;
   }
 
+  /**
+   * Hears that the query is about to wait for slow work, which it may then have to do itself.
+   *
+   * @throws Refusal if such work is late already
+   */
+  default void followsSlowWork() {}
+
   /** Runs a wait that other requests cause, and counts it toward admission. */
   default <T> T waitForOthers(Supplier<T> wait) {
     return wait.get();

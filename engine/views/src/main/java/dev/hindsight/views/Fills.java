@@ -91,6 +91,7 @@ final class Fills {
     if (!fills.isUnderWay(key)) {
       return false;
     }
+    query.congestion().followsSlowWork();
     var _ = fills.await(key, query, _ -> true, (long) (mostFillMicros(query) / 1000));
     return true;
   }

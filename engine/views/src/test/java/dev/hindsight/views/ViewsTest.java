@@ -13,6 +13,7 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.operators.Deadline;
@@ -555,6 +556,32 @@ final class ViewsTest {
               && Fiber.pace().equals(federation.readerPace);
         };
     assertTrue(as(new CpuAccount(), waits).join());
+  }
+
+  @Test
+  void aQueryMayBeRefusedBeforeItWaitsForAFillWhichGoesOn() {
+    insert(quad(0, "r", "drug", iri("d")));
+    federation.ask(COUNT);
+    Congestion late =
+        new Congestion() {
+          @Override
+          public boolean mayRefuse() {
+            return true;
+          }
+
+          @Override
+          public void followsSlowWork() {
+            throw new Refusal("slow work is late");
+          }
+        };
+    Supplier<Boolean> comes = () -> federation.views.awaitOthers(query(COUNT).heldBy(late));
+
+    assertFalse(as(new CpuAccount(), comes).join());
+    Throwable failure = as(new CpuAccount(), comes).handle((_, thrown) -> thrown).join();
+
+    assertEquals("slow work is late", failure.getMessage());
+    var _ = as(new CpuAccount(), () -> federation.views.awaitOthers(query(COUNT))).join();
+    assertEquals(rowOf(Term.integer(1)), kept(COUNT));
   }
 
   @Test

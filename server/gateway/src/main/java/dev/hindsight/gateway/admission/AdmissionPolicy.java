@@ -1,7 +1,9 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.LEAST_PROGRESS_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.LONGEST_QUEUE_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.LOST_PER_LEFT;
+import static dev.hindsight.gateway.admission.Thresholds.PROGRESS_SHARE;
 import static dev.hindsight.gateway.admission.Thresholds.REFUSABLE_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.REVIEW_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.TELLING_REQUESTS;
@@ -29,6 +31,9 @@ public final class AdmissionPolicy {
           old.queue().isCrowdedFor(Math.min(leftNanos, LONGEST_QUEUE_NANOS));
       case Forecast.Working(double neededNanos) ->
           trust(ageNanos, leftNanos) * (neededNanos + REVIEW_NANOS) >= (double) leftNanos;
+      case Forecast.Progress(long doneNanos, long allNanos) ->
+          (double) ageNanos * (double) allNanos / (double) Math.max(LEAST_PROGRESS_NANOS, doneNanos)
+              > PROGRESS_SHARE * (double) (ageNanos + leftNanos);
       case Forecast.HeldUp(long waitedNanos) -> leftNanos <= waitedNanos / LOST_PER_LEFT;
       case Forecast.Repeating(long roundNanos) -> roundNanos > leftNanos;
     };

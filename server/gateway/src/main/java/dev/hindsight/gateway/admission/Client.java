@@ -1,6 +1,9 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.LATELY_REFUSED_NANOS;
+
 import dev.hindsight.core.AttemptBudget;
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.CpuAccount;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -17,6 +20,8 @@ public final class Client extends CpuAccount {
   /** What it was told when it was last refused. */
   volatile @Nullable String lastRefusal;
 
+  volatile long refusedNanos = Time.nanos() - LATELY_REFUSED_NANOS;
+
   /** How often it may run a query as a light one, though the shape has lately been slow. */
   final AttemptBudget attemptBudget = new AttemptBudget(1);
 
@@ -25,5 +30,9 @@ public final class Client extends CpuAccount {
 
   Client(String name) {
     this.name = name;
+  }
+
+  boolean wasLatelyRefused(long now) {
+    return now - refusedNanos < LATELY_REFUSED_NANOS;
   }
 }

@@ -18,4 +18,7 @@ public sealed interface Forecast {
 
   /** An update must begin again, and its quickest round so far took this long. */
   record Repeating(long roundNanos) implements Forecast {}
+
+  /** It has done so much of all the work that it may need, and is to go on at that speed. */
+  record Progress(long doneNanos, long allNanos) implements Forecast {}
 }

@@ -40,7 +40,10 @@ public abstract class Job implements Congestion, AutoCloseable {
   private @Nullable Kind kind;
 
   private @Nullable StorePermits stores;
+  private String shape = "";
+  private boolean hasBegun;
   private boolean judgedAsSlow;
+  private @Nullable ProgressCheck progressCheck;
   private LongSupplier queueClock = () -> 0;
   private long allowedNanos;
 
@@ -119,12 +122,16 @@ public abstract class Job implements Congestion, AutoCloseable {
     kind = as;
     resources.entered(as, now);
     placed.run();
+    if (isStarved()) {
+      checkProgressSoon();
+    }
     // A query that is likely to be refused if it is slow must be weighed while it is young.
     if (!isRationed()) {
       setWaiting(true);
       Fiber.queueUp();
       setWaiting(false);
     }
+    hasBegun = true;
   }
 
   private ClientShare shareOf(Kind of) {
@@ -294,6 +301,25 @@ public abstract class Job implements Congestion, AutoCloseable {
       } catch (Refusal refusal) {
         throw admission.snapshots().explain(refusal);
       }
+      checkProgressSoon();
+    }
+  }
+
+  /** Empty until its text has been parsed. */
+  final String shape() {
+    return shape;
+  }
+
+  /** False for a request that has begun and is no query, such as one that waits for changes. */
+  final boolean mayBeSlowQuery() {
+    return shape.isEmpty()
+        ? !hasBegun
+        : judgedAsSlow || !admission.costs.isAlwaysQuick(shape, Time.nanos());
+  }
+
+  private void checkProgressSoon() {
+    if (progressCheck == null && isQuery()) {
+      progressCheck = new ProgressCheck(this, resources, clientQueues.client());
     }
   }
 
@@ -305,6 +331,29 @@ public abstract class Job implements Congestion, AutoCloseable {
     return RunQueue.of(resources.loop).slow().count() > 0
         || resources.heavy.waiting() > 0
         || isRationed();
+  }
+
+  /** Whether its loop is short of its core. */
+  final boolean isStarved() {
+    return RunQueue.of(resources.loop).isShortOfCore(Time.nanos());
+  }
+
+  /**
+   * Hears a query's shape before anything is awaited for it. On a starved loop a snapshot alone may
+   * take so long that a slow query would be too old to refuse.
+   */
+  public final void foresee(String itsShape) {
+    shape = itsShape;
+    if (isQuery() && isStarved() && admission.costs.isSlow(itsShape)) {
+      judgeAsSlow();
+    }
+  }
+
+  @Override
+  public final void followsSlowWork() {
+    if (isStarved()) {
+      judgeAsSlow();
+    }
   }
 
   /** Whether it is a query whose client may bring only light ones just now. */
@@ -432,12 +481,16 @@ public abstract class Job implements Congestion, AutoCloseable {
   /** Counts it among its client's refusals. */
   public final void wasRefused(String why) {
     clientQueues.client().lastRefusal = why;
+    clientQueues.client().refusedNanos = Time.nanos();
     clientQueues.client().refusals.increment();
   }
 
   @Override
   public void close() {
     runs.endRuns(false);
+    if (progressCheck != null) {
+      progressCheck.cancel();
+    }
     if (stores != null) {
       stores.close();
     }

@@ -33,7 +33,7 @@ final class LoopResources {
   final EventExecutor loop;
   final LoadShedder cpu =
       new LoadShedder("requests", "the ledger is too far behind", WAIT_SHARE, true);
-  private final LoadShedder slow = new LoadShedder("slow requests", WAIT_SHARE, true);
+  final LoadShedder slow = new LoadShedder("slow requests", WAIT_SHARE, true);
   final LoadShedder lag = new LoadShedder("writes to the same store", LAG_SHARE, false);
   final RefusalSpacing spacing = new RefusalSpacing(Time.nanos(), Time::cpuNanos);
   final Permits heavy;

@@ -41,6 +41,7 @@ public final class QueryRuns {
    * whether it had to wait.
    */
   public boolean weigh(String shape, double predictedMicros) {
+    job.foresee(shape);
     Timing own =
         new Timing(
             job.admission.costs.weigh(shape, (long) (1000 * predictedMicros), client),
@@ -59,14 +60,10 @@ public final class QueryRuns {
       return becomeHeavy(own, true);
     }
     // On a starved loop it would be too old to refuse by the time that it proved heavy.
-    if (own.meter.mayProveHeavy() && isStarved()) {
+    if (own.meter.mayProveHeavy() && job.isStarved()) {
       takePermit(own, false);
     }
     return false;
-  }
-
-  private boolean isStarved() {
-    return RunQueue.of(resources.loop).isShortOfCore(Time.nanos());
   }
 
   /** Ends the timing of the latest query. One that it ran inside of is timed on. */
@@ -137,7 +134,7 @@ public final class QueryRuns {
     permit.report(usedNanos, meter.leftNanos(usedNanos), speed);
     long leftNanos = job.leftNanos();
     // The earliest deadline goes first there, so the pace so far says little of the rest.
-    boolean awaitsItsTurn = usedNanos < Pace.guessedNanos(job.allowedNanos()) && isStarved();
+    boolean awaitsItsTurn = usedNanos < Pace.guessedNanos(job.allowedNanos()) && job.isStarved();
     if (!job.isAnswering()
         && !awaitsItsTurn
         && job.isHeldUp()

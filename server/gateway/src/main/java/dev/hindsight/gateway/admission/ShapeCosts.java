@@ -6,9 +6,11 @@ import static dev.hindsight.gateway.admission.Thresholds.LEAST_REST;
 import static dev.hindsight.gateway.admission.Thresholds.MANY_SURPRISES;
 import static dev.hindsight.gateway.admission.Thresholds.QUICK_NANOS;
 
+import dev.hindsight.core.Time;
 import dev.hindsight.wire.Pace;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Foresees which queries are heavy, and how heavy, so that they can be refused as they come. A
@@ -24,23 +26,54 @@ final class ShapeCosts {
   /** No run counts for more in the mean, so that one alone never makes its shape suspect. */
   private static final long MOST_NANOS = 3 * HEAVY_NANOS;
 
+  private static final long FAR_FROM_QUICK_NANOS = 3 * QUICK_NANOS;
+  private static final long SUSPECT_NANOS = TimeUnit.MINUTES.toNanos(2);
+
   /**
    * {@code heavyNanos} follows its heavy runs, and {@code shortestNanos} is the shortest of them.
    * Both are 0 until one has ended.
    *
    * @param finished whether the latest of them did, or else ran out of time
+   * @param suspectUntilNanos until when one run that was far from quick is remembered
    */
-  private record Cost(long meanNanos, long heavyNanos, long shortestNanos, boolean finished) {
+  private record Cost(
+      long meanNanos,
+      long heavyNanos,
+      long shortestNanos,
+      boolean finished,
+      long suspectUntilNanos) {
     Cost withHeavyRun(long nanos, boolean toItsEnd) {
       return heavyNanos == 0
-          ? new Cost(meanNanos, nanos, nanos, toItsEnd)
-          : new Cost(meanNanos, (heavyNanos + nanos) / 2, Math.min(shortestNanos, nanos), toItsEnd);
+          ? new Cost(meanNanos, nanos, nanos, toItsEnd, suspectUntilNanos)
+          : new Cost(
+              meanNanos,
+              (heavyNanos + nanos) / 2,
+              Math.min(shortestNanos, nanos),
+              toItsEnd,
+              suspectUntilNanos);
     }
   }
 
-  private static final Cost UNKNOWN = new Cost(0, 0, 0, false);
+  private static final Cost UNKNOWN = new Cost(0, 0, 0, false, 0);
 
   private final Map<String, Cost> costs = new ConcurrentHashMap<>();
+
+  /** Whether a shape's runs have lately outlasted the loop's light levels. */
+  boolean isSlow(String shape) {
+    return costs.getOrDefault(shape, UNKNOWN).meanNanos >= QUICK_NANOS;
+  }
+
+  /** Whether a shape has run, and none of its runs has lately been far from quick. */
+  boolean isAlwaysQuick(String shape, long now) {
+    Cost cost = costs.get(shape);
+    return cost != null && now - cost.suspectUntilNanos >= 0;
+  }
+
+  /** All the work that a run may need which has done some, and is not known to be a quick one. */
+  long slowRunNanos(String shape, long doneNanos) {
+    // Not the mean: runs that a view answered, or that were refused, keep that low.
+    return Math.max(costs.getOrDefault(shape, UNKNOWN).heavyNanos, doneNanos + GUESSED_NANOS / 3);
+  }
 
   /** Judges a query that is about to run. */
   Meter weigh(String shape, long predictedNanos, Client client) {
@@ -185,8 +218,11 @@ final class ShapeCosts {
     void end(long usedNanos, boolean finished, boolean timedOut) {
       if (timedOut && usedNanos >= QUICK_NANOS) {
         note(MOST_NANOS);
-      } else if (finished || usedNanos > Math.max(QUICK_NANOS, cost().meanNanos)) {
+      } else if (finished) {
         note(usedNanos);
+      } else if (usedNanos > Math.max(QUICK_NANOS, cost().meanNanos)) {
+        // A shape must not come to count as quick by a first run that was cut short.
+        note(costs.containsKey(shape) ? usedNanos : Math.max(usedNanos, 4 * QUICK_NANOS));
       }
       if (heavy && (finished || (timedOut && usedNanos > cost().heavyNanos))) {
         keep(cost().withHeavyRun(Math.max(1, usedNanos), finished));
@@ -204,7 +240,12 @@ final class ShapeCosts {
       if (!noted && (!knownQuick || nanos >= QUICK_NANOS)) {
         Cost before = cost();
         long mean = before.meanNanos + (Math.min(MOST_NANOS, nanos) - before.meanNanos) / 4;
-        keep(new Cost(mean, before.heavyNanos, before.shortestNanos, before.finished));
+        long now = Time.nanos();
+        long untilNanos =
+            nanos >= FAR_FROM_QUICK_NANOS
+                ? now + SUSPECT_NANOS
+                : costs.containsKey(shape) ? before.suspectUntilNanos : now;
+        keep(new Cost(mean, before.heavyNanos, before.shortestNanos, before.finished, untilNanos));
       }
       noted = true;
     }

@@ -129,6 +129,18 @@ public final class Thresholds {
   /** Soon after this a query leaves the light levels, and may not run again while refusable. */
   static final long NEARLY_SLOW_NANOS = 7 * MILLI;
 
+  /** At this age a slow query on a starved loop is judged by the speed that it has had. */
+  static final long PROGRESS_CHECK_NANOS = 400 * MILLI;
+
+  /** It is judged so only if its client has been refused within this time. */
+  static final long LATELY_REFUSED_NANOS = 30 * SECOND;
+
+  /** The share of its timeout in which it must then end. The rest is slack for a slowdown. */
+  static final double PROGRESS_SHARE = 0.5;
+
+  /** One that has only waited so far is taken to have done this much. */
+  static final long LEAST_PROGRESS_NANOS = 2 * MILLI;
+
   /** What a heavy query is taken to need if nothing says more. */
   static final long GUESSED_NANOS = SECOND;
 

@@ -71,10 +71,11 @@ public final class CallQueries {
     return query(parsed, dataset, null, known, call.visibleStores());
   }
 
-  /** Notes the shape of the call's first query. */
+  /** Notes the shape of the call's first query, for which the call may be refused. */
   public void name(ParsedQuery parsed) {
     if (shape.isEmpty()) {
       shape = parsed.shape().id();
+      call.job().foresee(shape);
     }
   }
 

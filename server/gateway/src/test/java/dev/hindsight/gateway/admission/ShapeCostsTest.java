@@ -3,6 +3,7 @@ package dev.hindsight.gateway.admission;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Time;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -42,6 +43,22 @@ class ShapeCostsTest {
   void aShapeWhoseRunsAllTimeOutBeforeTheyHaveComputedMuchIsSuspect() {
     IntStream.range(0, 3).forEach(_ -> costs.weigh("a", 0, analyst).end(20 * MILLI, false, true));
     assertTrue(isSoonHeavyFromTheStart("a", analyst));
+  }
+
+  @Test
+  void aFirstRunThatWasRefusedDoesNotMakeItsShapeQuick() {
+    costs.weigh("a", 0, analyst).end(12 * MILLI, false, false);
+    assertTrue(costs.weigh("a", 0, analyst).isSlow());
+  }
+
+  @Test
+  void oneSlowRunAmongManyQuickOnesIsRememberedForAWhile() {
+    run("a", analyst, 1);
+    assertTrue(costs.isAlwaysQuick("a", Time.nanos()));
+    run("a", analyst, 50);
+    IntStream.range(0, 100).forEach(_ -> run("a", analyst, 1));
+    assertFalse(costs.isAlwaysQuick("a", Time.nanos()));
+    assertTrue(costs.isAlwaysQuick("a", Time.nanos() + 600_000 * MILLI));
   }
 
   @Test

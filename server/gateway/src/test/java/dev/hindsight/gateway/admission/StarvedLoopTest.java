@@ -73,6 +73,9 @@ class StarvedLoopTest {
     private final Shape shape;
     private final long arrivalNanos;
 
+    /** A request that is stopped is answered at once, and its work ends at its next step. */
+    private Outcome stopped;
+
     Request(Admission admission, Host host, Shape shape, long arrivalNanos) {
       super(admission, host.loop, "a", () -> "a", Double.POSITIVE_INFINITY);
       this.host = host;
@@ -85,6 +88,7 @@ class StarvedLoopTest {
       try {
         enter(Kind.LIGHT, () -> {});
         host.compute(MILLI / 2);
+        foresee(shape.name());
         boolean early = hasSlowBacklog();
         if (!early) {
           awaitSnapshot();
@@ -94,18 +98,21 @@ class StarvedLoopTest {
           awaitSnapshot();
         }
         for (int step = 0; step < (fromView ? VIEW_STEPS : shape.steps); step++) {
+          if (stopped != null) {
+            return stopped;
+          }
           host.compute(shape.workNanos / shape.steps);
           worked(0);
           Fiber.maybeYield();
         }
         runs().ran(true);
         answered = true;
-      } catch (Refusal _) {
-        // The outcome says so.
+      } catch (Refusal refusal) {
+        wasRefused(refusal.getMessage());
       } finally {
         close();
       }
-      return new Outcome(shape, answered, Time.nanos() - arrivalNanos);
+      return stopped != null ? stopped : new Outcome(shape, answered, ageNanos());
     }
 
     private void awaitSnapshot() {
@@ -136,7 +143,11 @@ class StarvedLoopTest {
     }
 
     @Override
-    protected void stop(HindsightException refusal) {}
+    protected void stop(HindsightException refusal) {
+      if (stopped == null) {
+        stopped = new Outcome(shape, false, ageNanos());
+      }
+    }
 
     @Override
     protected boolean isAnswering() {

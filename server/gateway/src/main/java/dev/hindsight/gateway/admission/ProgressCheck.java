@@ -1,0 +1,54 @@
+package dev.hindsight.gateway.admission;
+
+import static dev.hindsight.gateway.admission.Thresholds.PROGRESS_CHECK_NANOS;
+
+import dev.hindsight.core.Time;
+import dev.hindsight.wire.Fiber;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * Judges a query by the speed that it has had, shortly before it is too old for a quick refusal.
+ * That speed includes every wait, on this gateway and on other nodes, which no queue here shows. It
+ * counts only on a starved loop that has other requests, for a client that has lately been refused.
+ * See journal/progress-check.md.
+ */
+final class ProgressCheck {
+  private final Job job;
+  private final LoopResources resources;
+  private final Client client;
+  private final LongSupplier workClock = Fiber.workClock();
+  private final Future<?> timer;
+
+  /** For the query's fiber. */
+  ProgressCheck(Job job, LoopResources resources, Client client) {
+    this.job = job;
+    this.resources = resources;
+    this.client = client;
+    timer =
+        resources.loop.schedule(
+            this::judge, PROGRESS_CHECK_NANOS - job.ageNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  private void judge() {
+    long doneNanos = workClock.getAsLong();
+    if (job.isRefusable()
+        && job.isStarved()
+        && job.mayBeSlowQuery()
+        && !resources.hasOneInHand()
+        && !client.isLimited()
+        && client.wasLatelyRefused(Time.nanos())
+        && AdmissionPolicy.refuses(
+            new Forecast.Progress(
+                doneNanos, job.admission.costs.slowRunNanos(job.shape(), doneNanos)),
+            job.ageNanos(),
+            job.leftNanos())) {
+      job.stop(job.admission.snapshots().explain(resources.slow.refusal));
+    }
+  }
+
+  void cancel() {
+    timer.cancel(false);
+  }
+}
