@@ -30,6 +30,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [What survives a collection](survivors.md) | New terms, a copy's states and shared fan-outs lie in arrays, and folds reuse their buffers. Pauses fell by a third, not to 5 ms. |
 | [48 machines of one core](small-machines.md) | A relay for seven gateways, a smaller heap, and builds that read ahead. |
 | [Direct rounds](direct-rounds.md) | Nodes ask members of eight cores themselves, and relays take the overflow. |
+| [Reused snapshots](reused-snapshots.md) | An option that moves the round from queries to writes, and trusts clocks. |
 | [What is left of their tail](slow-relays.md) | Other choices of relay gain nothing. Folds rest, and a gateway that is cut off refuses soon. |
 | [Six billion edges](six-billion.md) | Gateways on machines of their own hold larger groups, so few queries need a store. |
 | [Where the time goes](where-the-time-goes.md) | At the user's size, queries from the stores spend their time on packets, and a load in its busiest replicas. |

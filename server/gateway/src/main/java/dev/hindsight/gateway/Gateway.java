@@ -267,6 +267,7 @@ public final class Gateway implements AutoCloseable {
               all.putAll(forwarder.metrics());
               all.put("hindsight_ledger_direct_rounds_total", ledger.rounds().direct());
               all.put("hindsight_ledger_relayed_rounds_total", ledger.rounds().relayed());
+              all.put("hindsight_ledger_reused_snapshots_total", ledger.rounds().reused());
               all.put("hindsight_copy_groups", membership.groupCount());
               all.put("hindsight_copy_limit_bytes", settings.copies().limitBytes());
               all.put("hindsight_copy_bytes", copies.status().bytes());

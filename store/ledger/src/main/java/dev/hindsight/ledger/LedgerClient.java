@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * asked for on an event loop completes on that loop.
  */
 public interface LedgerClient extends AutoCloseable {
-  /** How many rounds have brought a snapshot, by their route. */
-  record RoundCounts(long direct, long relayed) {}
+  /** How many rounds have brought a snapshot, by their route, and how many were spared. */
+  record RoundCounts(long direct, long relayed, long reused) {}
 
   /**
    * A catalog that includes every write acknowledged, and every snapshot returned, before this
@@ -26,13 +26,30 @@ public interface LedgerClient extends AutoCloseable {
     return snapshot();
   }
 
+  /**
+   * A catalog that includes every write acknowledged before this call, if one is at hand. That is
+   * only where {@link dev.hindsight.catalog.SnapshotReuse} is on. Another node may have returned a
+   * later one.
+   */
+  default @Nullable Catalog reusableSnapshot() {
+    return null;
+  }
+
+  /**
+   * Completes, on any thread, once every node's queries see a snapshot that this one had by some
+   * time. It is done at once unless snapshots are reused.
+   */
+  default CompletableFuture<?> untilSeenByAll(Catalog snapshot, long takenNanos) {
+    return CompletableFuture.completedFuture(true);
+  }
+
   /** Whether snapshots have been waiting for this node to get and apply the commits before them. */
   default boolean isBehind() {
     return false;
   }
 
   default RoundCounts rounds() {
-    return new RoundCounts(0, 0);
+    return new RoundCounts(0, 0, 0);
   }
 
   /** The newest catalog that this node has heard of, however old. Null until the first snapshot. */

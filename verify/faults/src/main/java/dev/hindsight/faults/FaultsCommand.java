@@ -69,7 +69,7 @@ public final class FaultsCommand implements Callable<Integer> {
           Feature.REASONING,
           Feature.SOURCES,
           Feature.WARMUP,
-          Feature.ROUNDS);
+          Feature.ROUNDS, Feature.REUSE);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
@@ -117,7 +117,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named, reasoning, sources, warmup and rounds.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named, reasoning, sources, warmup, rounds and reuse.")
   private @Nullable List<String> features;
 
   @Option(
@@ -227,6 +227,9 @@ public final class FaultsCommand implements Callable<Integer> {
     require(
         oldRelease == null || !features().contains(Feature.REASONING),
         "an earlier release has no reasoning");
+    require(
+        !features().contains(Feature.REUSE) || (oldRelease == null && faketime == null),
+        "reuse needs this release, and clocks that run");
     require(stores.size() > 1 || !features().contains(Feature.STREAMS), "streams needs two stores");
     require(
         urls != null || shards > 1 || !features().contains(Feature.TABLES),
@@ -291,6 +294,7 @@ public final class FaultsCommand implements Callable<Integer> {
       if ((loopDisks || !kind.needsLoopDisks())
           && (features().contains(Feature.SPLITS) || kind != Fault.AUTO_SPLIT)
           && (features().contains(Feature.WARMUP) || !kind.needsWarmup())
+          && (features().contains(Feature.REUSE) || kind != Fault.SWITCH_REUSE)
           && (faketime != null || kind != Fault.CLOCK)
           && (relays >= Nemesis.RELAYS_OF_A_NODE || kind != Fault.RELAYS_DOWN)
           && (nodes == 0 || !(kind.needsOwnPlanners() || kind == Fault.FENCE))) {
@@ -301,7 +305,7 @@ public final class FaultsCommand implements Callable<Integer> {
     for (String name : faults == null ? possible.keySet() : faults) {
       require(
           possible.containsKey(name),
-          "'%s' is not one of %s; --loop-disks, --faketime, --relays 3, --nodes 0 and --features splits,warmup add more"
+          "'%s' is not one of %s; --loop-disks, --faketime, --relays 3, --nodes 0 and --features splits,warmup,reuse add more"
               .formatted(name, possible.keySet()));
       kinds.add(possible.get(name));
     }
@@ -426,6 +430,9 @@ public final class FaultsCommand implements Callable<Integer> {
       SourceClient follower = source == null ? null : workload.follow(source);
       if (features().contains(Feature.SPLITS)) {
         cluster.command("auto-shard", "on", "--bound=1m");
+      }
+      if (features().contains(Feature.REUSE)) {
+        cluster.command("reuse-snapshots", "100");
       }
       Backups backups = new Backups(workload, clock, saved);
       List<ChangesClient> streams = limited == null ? List.of(stream) : List.of(stream, limited);

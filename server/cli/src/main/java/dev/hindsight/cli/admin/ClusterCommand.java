@@ -31,6 +31,7 @@ import picocli.CommandLine.Parameters;
       TrustCommands.Renew.class,
       RebalanceCommand.class,
       AutoShardCommand.class,
+      ReuseSnapshotsCommand.class,
       UpgradeCommand.class,
       LedgerCommands.Status.class,
       LedgerCommands.Resume.class,

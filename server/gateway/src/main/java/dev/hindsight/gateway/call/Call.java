@@ -2,6 +2,7 @@ package dev.hindsight.gateway.call;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.catalog.SnapshotReuse;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -59,12 +60,23 @@ public final class Call implements AutoCloseable {
   private final AtomicInteger fetches = new AtomicInteger();
   private @Nullable UploadWatch watch;
   private RunningCalls.@Nullable Entry listing;
+  private final boolean mayReuse;
+  private boolean reused;
+  private long snapshotNanos;
   private volatile String text = "";
   private volatile boolean cancelled;
   private volatile @Nullable CallAccess access;
 
   /** Refuses a caller with no valid token. */
   public Call(Backend backend, Exchange exchange) {
+    this(backend, exchange, false);
+  }
+
+  /**
+   * @param mayReuse whether its first snapshot may be a recent one, where {@link SnapshotReuse} is on
+   */
+  public Call(Backend backend, Exchange exchange, boolean mayReuse) {
+    this.mayReuse = mayReuse;
     this.backend = backend;
     this.exchange = exchange;
     caller = backend.callers().recognise(exchange, this::catalog);
@@ -175,6 +187,10 @@ public final class Call implements AutoCloseable {
 
   /** The catalog of the version that its queries read. Rights come from its own snapshot. */
   public Catalog readCatalog() {
+    if (catalog().version() < scope.version() && reused) {
+      // Another gateway may have shown the client that version.
+      renewCatalog();
+    }
     return backend.catalogAt(scope.version(), catalog(), readStores());
   }
 
@@ -202,13 +218,31 @@ public final class Call implements AutoCloseable {
     if (known != null) {
       known.admit(snapshot);
     }
-    backend.handover().renew(snapshot, exchange.arrivalNanos());
+    long ageNanos = reused ? SnapshotReuse.LONGEST.toNanos() : 0;
+    backend.handover().renew(snapshot, exchange.arrivalNanos() - ageNanos);
     catalog = snapshot;
+    snapshotNanos = Time.nanos();
     return snapshot;
+  }
+
+  /**
+   * Holds a change's success back until all queries see the snapshot that it was judged on. A
+   * commit has taken that long anyway, but a write that found nothing to do has not.
+   */
+  public void holdSuccess() {
+    if (catalog != null) {
+      exchange.response().holdUntil(backend.ledger().untilSeenByAll(catalog, snapshotNanos));
+    }
   }
 
   /** A gateway that is behind the feed refuses calls that are young and have done nothing yet. */
   private Catalog awaitSnapshot() {
+    Catalog recent = mayReuse && !hadSnapshot ? backend.ledger().reusableSnapshot() : null;
+    reused = recent != null;
+    if (recent != null) {
+      hadSnapshot = true;
+      return recent;
+    }
     if (!hadSnapshot) {
       hadSnapshot = true;
       try {

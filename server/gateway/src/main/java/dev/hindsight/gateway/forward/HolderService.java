@@ -274,6 +274,11 @@ public final class HolderService implements Network.Handler {
 
     /** A sender that could answer by itself may well reach the ledger while this gateway cannot. */
     private Catalog snapshot() {
+      Catalog recent =
+          forward.version() == ReadScope.NEWEST ? backend.ledger().reusableSnapshot() : null;
+      if (recent != null) {
+        return recent;
+      }
       CompletableFuture<Catalog> snapshot = backend.ledger().snapshotUnlessBehind();
       if (forward.senderCovers()
           && !Fiber.await(

@@ -168,8 +168,9 @@ public final class Router implements Consumer<Exchange> {
         if (route.writes(exchange)) {
           exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
         }
-        exchange.response().beforeSuccess(() -> auditSuccess(route, exchange));
-        try (Call call = new Call(backend, exchange)) {
+        boolean mayReuse = route == Route.SPARQL || route == Route.UPDATE || route == Route.API;
+        try (Call call = new Call(backend, exchange, mayReuse)) {
+          exchange.response().beforeSuccess(() -> succeed(route, call));
           try {
             authorize(route, right, call);
             dispatch(route, call);
@@ -242,10 +243,11 @@ public final class Router implements Consumer<Exchange> {
         : null;
   }
 
-  private void auditSuccess(Route route, Exchange exchange) {
-    String event = changeBy(route, exchange);
+  private void succeed(Route route, Call call) {
+    String event = changeBy(route, call.exchange());
     if (audit != null && event != null) {
-      audit.succeeded(event, exchange);
+      call.holdSuccess();
+      audit.succeeded(event, call.exchange());
     }
   }
 

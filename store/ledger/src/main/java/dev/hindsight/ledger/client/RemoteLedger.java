@@ -1,5 +1,9 @@
 package dev.hindsight.ledger.client;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.hindsight.ledger.protocol.ReuseHold;
+import dev.hindsight.catalog.SnapshotReuse;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.Decoder;
@@ -39,6 +43,8 @@ public final class RemoteLedger implements LedgerClient {
 
   private final FollowedCatalog followed = new FollowedCatalog();
   private final Snapshots snapshots;
+  private final RecentSnapshot recent;
+  private final ReuseHold hold;
   private final Relays relays;
   private final CommandSenders senders;
 
@@ -79,6 +85,9 @@ public final class RemoteLedger implements LedgerClient {
     MemberCalls readers = new MemberCalls(network, members);
     this.relays = new Relays(network, new Scheduler.Loop(LoopTimers.current()), relays);
     snapshots = new Snapshots(readers, followed, this.relays, Pacer.newReaderId(false));
+    Scheduler home = new Scheduler.Loop(requireNonNullElse(network.sideLoop(), LoopTimers.current()));
+    recent = new RecentSnapshot(home, this::snapshot, snapshots::returned);
+    hold = new ReuseHold(home);
     senders =
         new CommandSenders(network, readers, this.relays, BUNCH_GAP_MICROS, SUBMIT_LIMIT_MILLIS);
   }
@@ -94,13 +103,27 @@ public final class RemoteLedger implements LedgerClient {
   }
 
   @Override
+  public @Nullable Catalog reusableSnapshot() {
+    return closed ? null : recent.get();
+  }
+
+  @Override
+  public CompletableFuture<?> untilSeenByAll(Catalog snapshot, long takenNanos) {
+    if (!SnapshotReuse.of(snapshot).wasEverSet()) {
+      return CompletableFuture.completedFuture(true);
+    }
+    hold.confirmed(snapshot);
+    return hold.untilSeen(takenNanos);
+  }
+
+  @Override
   public boolean isBehind() {
     return snapshots.isBehind();
   }
 
   @Override
   public RoundCounts rounds() {
-    return snapshots.counts();
+    return snapshots.counts(recent.uses());
   }
 
   @Override

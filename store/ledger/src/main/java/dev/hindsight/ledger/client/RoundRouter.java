@@ -109,8 +109,8 @@ final class RoundRouter {
     return first;
   }
 
-  synchronized RoundCounts counts() {
-    return new RoundCounts(directRounds, relayedRounds);
+  synchronized RoundCounts counts(long reused) {
+    return new RoundCounts(directRounds, relayedRounds, reused);
   }
 
   private synchronized boolean hasRoom() {

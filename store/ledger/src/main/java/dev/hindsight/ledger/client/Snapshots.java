@@ -132,8 +132,8 @@ public final class Snapshots {
     return terms.roomPercent();
   }
 
-  LedgerClient.RoundCounts counts() {
-    return rounds.counts();
+  LedgerClient.RoundCounts counts(long reused) {
+    return rounds.counts(reused);
   }
 
   boolean isBehind() {

@@ -2,6 +2,8 @@ package dev.hindsight.ledger.leader;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.hindsight.ledger.protocol.ReuseHold;
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -55,6 +57,7 @@ public final class Leader {
   private final Acknowledgements acknowledgements;
   private final Deliveries deliveries;
   private final KeeperChanges changes;
+  private final ReuseHold hold;
   private long openBytes;
   private long tickedMicros;
   private long announcedHeld;
@@ -89,6 +92,7 @@ public final class Leader {
     deliveries =
         new Deliveries(context, window, failureDetector, replicator, acknowledgements, this::wake);
     changes = new KeeperChanges(context, machine, proposer, replicator);
+    hold = new ReuseHold(context.home());
     tickedMicros = context.home().nowMicros();
     machine.onCommit((entry, executions) -> context.post(() -> committed(entry, executions)));
     context.post(this::chores);
@@ -127,7 +131,13 @@ public final class Leader {
                                       acknowledgements.release(
                                           each.command, result, machine.view().layout()))));
     }
-    return Codec.outcomes(outcomes).whenComplete((_, _) -> openBytes -= bytes);
+    return Codec.outcomes(outcomes)
+        .whenComplete((_, _) -> openBytes -= bytes)
+        .thenCompose(
+            encoded ->
+                commands.isEmpty()
+                    ? CompletableFuture.completedFuture(encoded)
+                    : hold.untilSeen(context.home().nanos()).thenApply(_ -> encoded));
   }
 
   /** The repeat of a write that has been executed needs no new entry. */
@@ -149,7 +159,7 @@ public final class Leader {
         .thenCompose(
             earlier ->
                 earlier instanceof Outcome.Duplicate first
-                    ? Announcer.announce(context, machine, machine.catalog().version())
+                    ? announce(machine.catalog().version())
                         .thenApply(known -> known ? acknowledgements.lessConfirmed(first) : refusal)
                     : CompletableFuture.completedFuture(earlier));
   }
@@ -175,7 +185,7 @@ public final class Leader {
     advance();
     if (!executions.isEmpty()) {
       announcedHeld = noteHeld();
-      Announcer.announce(context, machine, executions.getFirst().versionBefore())
+      announce(executions.getFirst().versionBefore())
           .thenAccept(
               known -> {
                 if (!known) {
@@ -185,6 +195,19 @@ public final class Leader {
                 }
               });
     }
+  }
+
+  /** Completes once a majority knows all that has been executed, and says whether one does. */
+  private CompletableFuture<Boolean> announce(long afterVersion) {
+    Catalog announced = machine.catalog();
+    return Announcer.announce(context, machine, afterVersion)
+        .thenApply(
+            known -> {
+              if (known) {
+                hold.confirmed(announced);
+              }
+              return known;
+            });
   }
 
   /** Replicas that a query waits for may be waiting at any member to hear this. */

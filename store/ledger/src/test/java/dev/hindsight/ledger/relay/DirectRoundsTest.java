@@ -63,7 +63,7 @@ final class DirectRoundsTest {
   void roundsGoToTheMembersAndBackToRelaysWhileThoseAreOutOfReach() {
     network.learnLevel(Release.THIRD_LEVEL);
     Fiber.await(node.snapshot());
-    assertEquals(new LedgerClient.RoundCounts(0, 1), node.rounds());
+    assertEquals(new LedgerClient.RoundCounts(0, 1, 0), node.rounds());
 
     assertFreshThrough(() -> node.rounds().direct());
     reachesMembers = false;

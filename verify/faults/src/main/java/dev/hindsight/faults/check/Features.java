@@ -108,6 +108,11 @@ record Features(History history, Verdict verdict) {
                 "gateways sent only %d rounds to the members, and %d through relays"
                     .formatted(copies.directRounds(), copies.relayedRounds()));
       }
+      case REUSE ->
+          verdict.expect(
+              Promise.EXERCISED,
+              history.copies().reusedSnapshots() >= LEAST_ROUNDS,
+              () -> "only %d snapshots were reused".formatted(history.copies().reusedSnapshots()));
       case SPLITS -> need(1, "splits", history.splits().stream());
       case UPGRADE ->
           need(1, "upgrades", history.episodes().stream().filter(Episode::raisesTheLevel));

@@ -2,6 +2,7 @@ package dev.hindsight.faults.check;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Exchange;
 import dev.hindsight.faults.history.History;
@@ -18,10 +19,22 @@ import java.util.stream.Stream;
 
 /** The newest version that any client had heard of at each moment. */
 final class Horizon {
+  /** The longest that a snapshot may be reused. */
+  private static final long REUSE_MICROS = 250_000;
+
   private final NavigableMap<Long, Exchange> records = new TreeMap<>();
 
   Horizon(History history) {
-    Stream.concat(history.exchanges(), history.ruleRequests().stream().map(RuleRequest::exchange))
+    this(Stream.concat(history.queries(), changesOf(history)));
+  }
+
+  private static Stream<Exchange> changesOf(History history) {
+    return Stream.concat(
+        history.attempts(), history.ruleRequests().stream().map(RuleRequest::exchange));
+  }
+
+  private Horizon(Stream<Exchange> exchanges) {
+    exchanges
         .filter(Exchange::succeeded)
         .sorted(Comparator.comparingLong(Exchange::end))
         .forEachOrdered(
@@ -42,16 +55,19 @@ final class Horizon {
   }
 
   void check(History history, Verdict verdict) {
+    // With reuse a query sees every acknowledged write, but other queries only after a while.
+    boolean reuses = history.setting().features().contains(Feature.REUSE);
+    Horizon acknowledged = reuses ? new Horizon(changesOf(history)) : null;
     for (Read read : history.reads()) {
       Exchange query = read.exchange();
       Read.Past past = read.past();
       if (query.succeeded() && past != null) {
         verdict.expect(Promise.EXACT, query.version() == past.version(), read::describe);
       } else if (query.succeeded()) {
-        verdict.expect(
-            Promise.FRESH,
-            query.version() >= before(query.start()),
-            () -> read.view().describe() + " [" + query.describe() + "]" + after(query.start()));
+        check(read, query.start() - (reuses ? REUSE_MICROS : 0), verdict);
+        if (acknowledged != null) {
+          acknowledged.check(read, query.start(), verdict);
+        }
       }
     }
     history.backups().forEach(backup -> check(backup, history, verdict));
@@ -81,6 +97,14 @@ final class Horizon {
                     () -> write.describe() + " has the version of " + owner.describe());
               });
     }
+  }
+
+  private void check(Read read, long time, Verdict verdict) {
+    Exchange query = read.exchange();
+    verdict.expect(
+        Promise.FRESH,
+        query.version() >= before(time),
+        () -> read.view().describe() + " [" + query.describe() + "]" + after(time));
   }
 
   private void check(Backup backup, History history, Verdict verdict) {

@@ -14,6 +14,7 @@ import java.util.Set;
  * @param sharedTasks the most tasks that one was seen to have done for others' builds
  * @param directRounds the most rounds that one was seen to have sent straight to the members
  * @param relayedRounds the most that one was seen to have sent through relays
+ * @param reusedSnapshots the most queries that one was seen to have given a reused snapshot
  * @param shortcuts those that they listed when they analysed each shape
  * @param unread the gateways that never finished their last read of everything
  */
@@ -25,6 +26,7 @@ public record Copies(
     long sharedTasks,
     long directRounds,
     long relayedRounds,
+    long reusedSnapshots,
     Map<View.Shape, Set<String>> shortcuts,
     List<Size> sizes,
     List<Pause> pauses,

@@ -33,6 +33,8 @@ public enum Feature {
   WARMUP,
   /** Rounds that go straight to the members, beside relays. Only its own name turns it on. */
   ROUNDS,
+  /** Queries on reused snapshots. Only its own name turns it on. */
+  REUSE,
   UPGRADE;
 
   public String label() {

@@ -63,8 +63,4 @@ public record History(
   public Stream<Exchange> attempts() {
     return writes.stream().flatMap(write -> write.attempts().stream());
   }
-
-  public Stream<Exchange> exchanges() {
-    return Stream.concat(queries(), attempts());
-  }
 }

@@ -72,7 +72,8 @@ public enum Fault {
   OUTLAST_FEED,
   AUTO_SPLIT,
   WARM_START,
-  LOSE_COPIES;
+  LOSE_COPIES,
+  SWITCH_REUSE;
 
   /** They spoil the planners' links, which must carry nothing else. */
   public boolean needsOwnPlanners() {

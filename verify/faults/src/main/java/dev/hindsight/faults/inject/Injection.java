@@ -201,6 +201,11 @@ final class Injection {
       case READ_ONLY_COPY -> shards().addReadOnly();
       case MIRROR -> shards().mirror();
       case UPSET_CHANGE -> shards().upset();
+      case SWITCH_REUSE -> {
+        for (String millis : List.of("250", "0", "20", "250", "100")) {
+          operator().run("reuse-snapshots", millis);
+        }
+      }
       case ADD_STORE -> nodes().addStore();
       case STORE_LIFE -> nodes().storeLife();
       case ADD_GATEWAY -> nodes().addGateway();

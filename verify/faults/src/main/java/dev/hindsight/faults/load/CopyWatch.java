@@ -39,6 +39,7 @@ public final class CopyWatch {
   private final LongAccumulator sharedTasks = new LongAccumulator(Math::max, 0);
   private final LongAccumulator directRounds = new LongAccumulator(Math::max, 0);
   private final LongAccumulator relayedRounds = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator reused = new LongAccumulator(Math::max, 0);
   private final AtomicLong rebuilds = new AtomicLong();
   private final Collection<Copies.Size> sizes = new ConcurrentLinkedQueue<>();
   private final Collection<Copies.Pause> pauses = new ConcurrentLinkedQueue<>();
@@ -69,6 +70,7 @@ public final class CopyWatch {
       sharedTasks.accumulate(metrics.getOrDefault("shared_tasks_total", 0L));
       directRounds.accumulate(metrics.getOrDefault("direct_rounds_total", 0L));
       relayedRounds.accumulate(metrics.getOrDefault("relayed_rounds_total", 0L));
+      reused.accumulate(metrics.getOrDefault("reused_snapshots_total", 0L));
       sizes.add(
           new Copies.Size(
               gateway,
@@ -137,6 +139,7 @@ public final class CopyWatch {
         sharedTasks.get(),
         directRounds.get(),
         relayedRounds.get(),
+        reused.get(),
         Map.copyOf(shortcuts),
         List.copyOf(sizes),
         List.copyOf(pauses),
