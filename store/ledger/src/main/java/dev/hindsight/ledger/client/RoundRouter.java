@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.client;
 
+import dev.hindsight.ledger.protocol.Pacer;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient.RoundCounts;
@@ -26,6 +27,9 @@ final class RoundRouter {
   private static final long SHORTEST_ABSENCE_NANOS = 1_000_000_000;
   private static final long LONGEST_ABSENCE_NANOS = 64 * SHORTEST_ABSENCE_NANOS;
 
+  /** A direct round costs a node of one core 0.5 ms, which is a sixth of it at the brisk pace. */
+  private static final double FULL_CORES = 0.85;
+
   private final MemberCalls members;
   private final FeedFollower follower;
   private final Relays relays;
@@ -35,6 +39,7 @@ final class RoundRouter {
   /** This node has room when more in a hundred are invited. */
   private final int rank;
 
+  private final boolean isRelay;
   private boolean hasRoom;
   private long absentUntilNanos;
   private long absenceNanos = SHORTEST_ABSENCE_NANOS;
@@ -50,6 +55,7 @@ final class RoundRouter {
     this.clock = clock;
     relayed = new RelayedRounds(relays, follower);
     rank = Math.floorMod(readerId, RoundTerms.ALL);
+    isRelay = Pacer.isRelay(readerId);
     absentUntilNanos = clock.nanos();
   }
 
@@ -65,7 +71,19 @@ final class RoundRouter {
     return (roomy && !relays.used().isEmpty()
             ? race(ofMembers.get(), ofRelays, home)
             : ofRelays.get())
-        .thenApply(result -> heard(result, beganNanos));
+        .thenApply(result -> eased(heard(result, beganNanos)));
+  }
+
+  private ReadRound.Result eased(ReadRound.Result result) {
+    RoundTerms terms = result.terms();
+    long paceNanos = Pacer.forFullCores(terms.paceNanos());
+    return result.relayed()
+            || isRelay
+            || paceNanos == terms.paceNanos()
+            || clock.coreUse() < FULL_CORES
+        ? result
+        : new ReadRound.Result(
+            result.catalog(), new RoundTerms(paceNanos, terms.roomPercent()), false);
   }
 
   /**

@@ -17,6 +17,9 @@ public final class Pacer {
    */
   private static final long BUSY_PACE_NANOS = 6_000_000;
 
+  /** Large members can bear more rounds, and so can a node with time to spare. */
+  private static final long BRISK_PACE_NANOS = 3_000_000;
+
   /** The pace rises to that with the first so many readers. */
   private static final long MANY_READERS = 12;
 
@@ -36,6 +39,7 @@ public final class Pacer {
 
   private final LongSupplier clock;
   private final long nanosPerRound;
+  private final long usualNanos;
   private final Set<Long> readers = new HashSet<>();
   private int readersAtCensus;
   private long periodBeganNanos;
@@ -46,6 +50,7 @@ public final class Pacer {
   public Pacer(LongSupplier clock, int cores) {
     this.clock = clock;
     nanosPerRound = nanosPerRound(cores);
+    usualNanos = isLarge(cores) ? BRISK_PACE_NANOS : BUSY_PACE_NANOS;
     periodBeganNanos = clock.getAsLong();
   }
 
@@ -56,6 +61,11 @@ public final class Pacer {
   /** Whether a member with so many cores may offer room to nodes that have relays. */
   public static boolean isLarge(int cores) {
     return cores >= LEAST_LARGE_CORES;
+  }
+
+  /** The pace for a node whose own cores are full. That of a small cluster stays as it is. */
+  public static long forFullCores(long paceNanos) {
+    return paceNanos < BRISK_PACE_NANOS ? paceNanos : Math.max(paceNanos, BUSY_PACE_NANOS);
   }
 
   public static long newReaderId(boolean relay) {
@@ -92,7 +102,7 @@ public final class Pacer {
     long rising = BUSY_PACE_NANOS * (count() - 1) / (MANY_READERS - 1);
     return Math.max(
         neededNanos,
-        isRelay(reader) ? RELAY_PACE_NANOS : Math.clamp(rising, LEAST_PACE_NANOS, BUSY_PACE_NANOS));
+        isRelay(reader) ? RELAY_PACE_NANOS : Math.clamp(rising, LEAST_PACE_NANOS, usualNanos));
   }
 
   private long count() {

@@ -9,7 +9,7 @@ class PacerTest {
   private static final int READERS = 60;
 
   private final AtomicLong clock = new AtomicLong();
-  private final Pacer pacer = new Pacer(clock::get, 1);
+  private Pacer pacer = new Pacer(clock::get, 1);
 
   /** Runs ten seconds of readers that would like a round so often, and counts the last second's. */
   private long roundsASecond(long wishedNanos) {
@@ -33,5 +33,16 @@ class PacerTest {
 
     roundsASecond(50_000_000);
     assertEquals(6_000_000, pacer.paceNanos(0));
+  }
+
+  @Test
+  void aLargeMemberSetsABriskPaceWhichOnlyFullNodesRelax() {
+    pacer = new Pacer(clock::get, 8);
+    assertEquals(500_000, Pacer.forFullCores(pacer.paceNanos(0)));
+
+    roundsASecond(10_000_000);
+
+    assertEquals(3_000_000, pacer.paceNanos(0));
+    assertEquals(6_000_000, Pacer.forFullCores(pacer.paceNanos(0)));
   }
 }

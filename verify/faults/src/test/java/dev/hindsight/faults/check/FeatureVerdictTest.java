@@ -105,6 +105,26 @@ class FeatureVerdictTest extends MadeUpHistory {
     assertBroken(Promise.EXERCISED);
   }
 
+  private void readAt(long micros, long version) {
+    read(View.SCAN, new Exchange(micros, micros + 1, 0, 200, "", "", "", version));
+  }
+
+  @Test
+  void withReuseAQueryMayLagAnotherBrieflyButNoAcknowledgedWrite() {
+    setting = new Setting(HOMES.stores(), Set.of(), Set.of(), 0, false, Set.of(Feature.REUSE));
+    readAt(at(1), 5);
+    readAt(at(1) + 200_000, 4);
+    assertBroken(Promise.EXERCISED);
+    readAt(at(1) + 300_000, 4);
+    assertBroken(Promise.FRESH, Promise.EXERCISED);
+
+    reads.removeLast();
+    write(1, ADD_ONE, ok(2, 6));
+    receipts.add("1");
+    readAt(at(3) + 1, 5);
+    assertBroken(Promise.FRESH, Promise.EXERCISED);
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"CHAIN", "TRIANGLES", "FED", "FIRST_PAGE"})
   void aManyToManyJoinMustHoldTheEntriesOfItsVersion(View.Shape shape) {
