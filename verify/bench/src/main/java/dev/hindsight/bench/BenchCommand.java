@@ -27,6 +27,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +116,10 @@ public final class BenchCommand {
           "--part is like 2/8, and --parallel and --slice are at least 1");
     }
     var slices = options.create().firstLoad(fraction[0] - 1, fraction[1], units);
-    send(slices, Loader.gateways(server.endpoints(), false), parallel);
+    // Each part begins at another gateway, or the first few would get all loads.
+    var gateways = new ArrayList<>(server.endpoints());
+    Collections.rotate(gateways, -(fraction[0] - 1) * gateways.size() / fraction[1]);
+    send(slices, Loader.gateways(gateways, false), parallel);
   }
 
   @Command(

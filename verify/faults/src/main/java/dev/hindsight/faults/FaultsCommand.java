@@ -69,7 +69,8 @@ public final class FaultsCommand implements Callable<Integer> {
           Feature.REASONING,
           Feature.SOURCES,
           Feature.WARMUP,
-          Feature.ROUNDS, Feature.REUSE);
+          Feature.ROUNDS,
+          Feature.REUSE);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;

@@ -2,8 +2,8 @@ package dev.hindsight.gateway.call;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.catalog.SnapshotReuse;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.SnapshotReuse;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Region;
@@ -73,7 +73,8 @@ public final class Call implements AutoCloseable {
   }
 
   /**
-   * @param mayReuse whether its first snapshot may be a recent one, where {@link SnapshotReuse} is on
+   * @param mayReuse whether its first snapshot may be a recent one, where {@link SnapshotReuse} is
+   *     on
    */
   public Call(Backend backend, Exchange exchange, boolean mayReuse) {
     this.mayReuse = mayReuse;

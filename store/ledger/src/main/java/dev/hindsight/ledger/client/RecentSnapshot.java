@@ -1,12 +1,12 @@
 package dev.hindsight.ledger.client;
 
-import java.util.concurrent.atomic.LongAdder;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.SnapshotReuse;
 import dev.hindsight.ledger.protocol.Scheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

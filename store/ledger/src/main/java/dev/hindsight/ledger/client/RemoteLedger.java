@@ -2,10 +2,9 @@ package dev.hindsight.ledger.client;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.hindsight.ledger.protocol.ReuseHold;
-import dev.hindsight.catalog.SnapshotReuse;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
+import dev.hindsight.catalog.SnapshotReuse;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -23,6 +22,7 @@ import dev.hindsight.ledger.protocol.Limits;
 import dev.hindsight.ledger.protocol.LoopTimers;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.Pacer;
+import dev.hindsight.ledger.protocol.ReuseHold;
 import dev.hindsight.ledger.protocol.Scheduler;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Network;
@@ -85,7 +85,8 @@ public final class RemoteLedger implements LedgerClient {
     MemberCalls readers = new MemberCalls(network, members);
     this.relays = new Relays(network, new Scheduler.Loop(LoopTimers.current()), relays);
     snapshots = new Snapshots(readers, followed, this.relays, Pacer.newReaderId(false));
-    Scheduler home = new Scheduler.Loop(requireNonNullElse(network.sideLoop(), LoopTimers.current()));
+    Scheduler home =
+        new Scheduler.Loop(requireNonNullElse(network.sideLoop(), LoopTimers.current()));
     recent = new RecentSnapshot(home, this::snapshot, snapshots::returned);
     hold = new ReuseHold(home);
     senders =

@@ -1,10 +1,10 @@
 package dev.hindsight.ledger.client;
 
-import dev.hindsight.ledger.protocol.Pacer;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient.RoundCounts;
 import dev.hindsight.ledger.protocol.MemberCalls;
+import dev.hindsight.ledger.protocol.Pacer;
 import dev.hindsight.ledger.protocol.RoundTerms;
 import dev.hindsight.ledger.protocol.Scheduler;
 import java.util.concurrent.CompletableFuture;

@@ -2,7 +2,6 @@ package dev.hindsight.ledger.leader;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.hindsight.ledger.protocol.ReuseHold;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -14,6 +13,7 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.log.Entry;
 import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.protocol.MemberContext;
+import dev.hindsight.ledger.protocol.ReuseHold;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.ledger.state.LedgerState;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package dev.hindsight.faults.check;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.Backup;
 import dev.hindsight.faults.history.Exchange;
+import dev.hindsight.faults.history.Feature;
 import dev.hindsight.faults.history.History;
 import dev.hindsight.faults.history.Read;
 import dev.hindsight.faults.history.RuleRequest;
