@@ -12,7 +12,7 @@ sealed interface CallPolicy permits ReplicaPolicy, HolderPolicy {
   int MOST_RESTARTS = 8;
 
   /** Those that may be asked. Their indexes stay the same if more join them. */
-  ReplicaSelector.Holders nodes();
+  Holders nodes();
 
   /** The index of the next node to ask, besides those in a mask, or -1. */
   int next(long tried, long now);

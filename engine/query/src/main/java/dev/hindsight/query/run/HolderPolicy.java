@@ -8,7 +8,7 @@ import dev.hindsight.core.Time;
  * Asks the holders of a part's tables. They are hedged early and given up soon, since a {@link
  * PartCall} can turn to the shards.
  */
-record HolderPolicy(QueryRun run, ReplicaSelector.Holders nodes) implements CallPolicy {
+record HolderPolicy(QueryRun run, PartHolders nodes) implements CallPolicy {
   /**
    * A holder is hedged once it takes twice its usual time, but never before it would end a page.
    */
@@ -20,6 +20,7 @@ record HolderPolicy(QueryRun run, ReplicaSelector.Holders nodes) implements Call
   private static final int MOST_LIGHT_BYTES = 4096;
   private static final int MOST_LIGHT_ENTRIES = 10_000;
   private static final int MOST_HOLDERS_TRIED = 3;
+  private static final int MOST_TRIED_BEFORE_A_MIRROR = 2;
 
   /** No holder of a part will give the next page. */
   static final class Unserved extends RuntimeException {
@@ -30,7 +31,8 @@ record HolderPolicy(QueryRun run, ReplicaSelector.Holders nodes) implements Call
 
   @Override
   public int next(long tried, long now) {
-    return Long.bitCount(tried) < MOST_HOLDERS_TRIED ? nodes.best(tried, now) : -1;
+    int most = nodes.hasMirror(now) ? MOST_TRIED_BEFORE_A_MIRROR : MOST_HOLDERS_TRIED;
+    return Long.bitCount(tried) < most ? nodes.best(tried, now) : -1;
   }
 
   @Override
@@ -43,7 +45,7 @@ record HolderPolicy(QueryRun run, ReplicaSelector.Holders nodes) implements Call
     if (call.hasAnswered() || !isLight(call)) {
       return HEDGE_NANOS;
     }
-    return Math.clamp(2 * call.lastAsked().typicalNanos(), LEAST_HEDGE_NANOS, HEDGE_NANOS);
+    return Math.clamp(2 * (long) call.lastAsked().typical.nanos(), LEAST_HEDGE_NANOS, HEDGE_NANOS);
   }
 
   /** A heavy fragment is late by its own work, which a hedge would only repeat. */
@@ -58,9 +60,18 @@ record HolderPolicy(QueryRun run, ReplicaSelector.Holders nodes) implements Call
 
   @Override
   public void cannotHedge(ShardCall call, long now) {
+    if (!call.hasAnswered() && nodes.hasMirror(now) && areSeveralSilent(call, now)) {
+      nodes.suspectStore(now);
+      throw new Unserved();
+    }
     if (call.isUnheard(now) || (!call.hasAnswered() && !nodes.hasAnyToAsk(now))) {
       throw new Unserved();
     }
+  }
+
+  private static boolean areSeveralSilent(ShardCall call, long now) {
+    return call.awaited().count() > 1
+        && call.awaited().allMatch(node -> node.silenceNanos(now) >= LEAST_HEDGE_NANOS);
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.StorePart;
 import dev.hindsight.core.Time;
 import dev.hindsight.query.prune.ShardRouter.Target;
-import dev.hindsight.query.run.ReplicaSelector.Holders;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** One thread's knowledge of the parts whose tables answer in place of shards. */
 final class PartRoutes {
   /** A part in service, with its shards and its nodes. */
-  record Route(int number, List<Shard> shards, Holders holders) {}
+  record Route(int number, List<Shard> shards, PartHolders holders) {}
 
   /** The routes of a store, and what they were made of. */
   private record OfStore(String setting, long epoch, List<Route> routes) {}

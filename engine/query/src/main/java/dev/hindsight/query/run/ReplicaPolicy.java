@@ -37,7 +37,7 @@ final class ReplicaPolicy implements CallPolicy {
   private final QueryRun run;
   private final Shard shard;
   private final ReplicaSelector.View view;
-  private ReplicaSelector.Holders replicas;
+  private Holders replicas;
 
   /** The mask of the replicas that the shard has left since the query's snapshot. */
   private long gone;
@@ -57,7 +57,7 @@ final class ReplicaPolicy implements CallPolicy {
   }
 
   @Override
-  public ReplicaSelector.Holders nodes() {
+  public Holders nodes() {
     return replicas;
   }
 
@@ -91,7 +91,7 @@ final class ReplicaPolicy implements CallPolicy {
     return Math.max(spareNanos, HEDGE_NANOS);
   }
 
-  private boolean isSilent(ReplicaSelector.Node node) {
+  private boolean isSilent(NodeState node) {
     return run.federation().network().isSilent(node.name);
   }
 

@@ -1,7 +1,5 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.query.run.ReplicaSelector.Holders;
-import dev.hindsight.query.run.ReplicaSelector.Node;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,25 +33,25 @@ final class Round {
   /** For each shard, the index of the replica to ask. */
   static int[] choose(List<Holders> shards, long now) {
     Round round = new Round(shards, now);
-    for (Node next = round.mostWanted(); next != null; next = round.mostWanted()) {
+    for (NodeState next = round.mostWanted(); next != null; next = round.mostWanted()) {
       round.giveAllTo(next);
     }
     return round.chosen;
   }
 
   /** Null if no node would save a packet. */
-  private @Nullable Node mostWanted() {
+  private @Nullable NodeState mostWanted() {
     for (Holders replicas : shards) {
-      for (Node node : replicas.nodes()) {
+      for (NodeState node : replicas.nodes()) {
         node.votes = 0;
       }
     }
-    Node best = null;
+    NodeState best = null;
     int most = 2 * VOTE - 1;
     for (int i = 0; i < open.length; i++) {
       for (long rest = open[i]; rest != 0; rest &= rest - 1) {
         int replica = Long.numberOfTrailingZeros(rest);
-        Node node = shards.get(i).nodes()[replica];
+        NodeState node = shards.get(i).nodes()[replica];
         if (node.isSelf) {
           return node;
         }
@@ -67,7 +65,7 @@ final class Round {
     return best;
   }
 
-  private void giveAllTo(Node node) {
+  private void giveAllTo(NodeState node) {
     for (int i = 0; i < open.length; i++) {
       for (long rest = open[i]; rest != 0; rest &= rest - 1) {
         int replica = Long.numberOfTrailingZeros(rest);

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardCall implements StoreCall {
   /** Once its replicas have been silent for this long, a hedge needs no budget. */
-  private static final long OVERDUE_NANOS = ReplicaSelector.OVERDUE_NANOS;
+  private static final long OVERDUE_NANOS = NodeState.OVERDUE_NANOS;
 
   /**
    * A replica that is alive may keep a request for so long. The network finds out one that is not.
@@ -311,16 +311,16 @@ final class ShardCall implements StoreCall {
     return awaited().allMatch(node -> node.silenceNanos(now) > OVERDUE_NANOS);
   }
 
-  Stream<ReplicaSelector.Node> awaited() {
+  Stream<NodeState> awaited() {
     return attempts.stream().map(attempt -> node(attempt.replica));
   }
 
   /** The node of the latest request that is still awaited. */
-  ReplicaSelector.Node lastAsked() {
+  NodeState lastAsked() {
     return node(attempts.getLast().replica);
   }
 
-  private ReplicaSelector.Node node(int replica) {
+  private NodeState node(int replica) {
     return policy.nodes().nodes()[replica];
   }
 
@@ -456,7 +456,7 @@ final class ShardCall implements StoreCall {
   }
 
   private void send(int replica, boolean opens, byte[] message, long now) {
-    ReplicaSelector.Node node = node(replica);
+    NodeState node = node(replica);
     sentNanos = now;
     view.sending(node, now);
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
@@ -471,6 +471,8 @@ final class ShardCall implements StoreCall {
                   failure == null || policy.isWellDespite(HindsightException.of(failure), replica));
               if (failure == null) {
                 heard();
+                long answered = node.typical.answeredNanos();
+                policy.nodes().answered(answered - now, answered);
               }
               if (failure != null) {
                 reply.completeExceptionally(failure);

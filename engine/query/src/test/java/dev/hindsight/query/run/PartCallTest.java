@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
@@ -117,9 +118,9 @@ class PartCallTest {
       Catalog catalog = mirrored.catalog();
       ReplicaSelector.View view = new ReplicaSelector(mirrored).view();
       List<String> holders = List.of("s0-a", "s0-b");
-      ReplicaSelector.Holders withMirror =
+      PartHolders withMirror =
           view.holdersOfPart(holders, catalog.layout().shardsOf(0));
-      ReplicaSelector.Holders without =
+      PartHolders without =
           view.holdersOfPart(holders, stores.catalog().layout().shardsOf(0));
       long now = Time.nanos();
       Stream.of(withMirror.nodes()).forEach(node -> node.sent(now));
@@ -128,6 +129,51 @@ class PartCallTest {
       assertFalse(withMirror.hasAnyToAsk(now + 20_000_000));
       assertTrue(without.hasAnyToAsk(now + 20_000_000));
       assertFalse(without.hasAnyToAsk(now + 500_000_000));
+    }
+  }
+
+  @Test
+  void aSlowStoreIsLeftForItsMirrorWhicheverHoldersAnswered() {
+    try (TestFederation mirrored = new TestFederation(folder.resolve("mirrored"), 2, 1)) {
+      mirrored.mirror(0, 1);
+      Layout layout = mirrored.catalog().layout();
+      ReplicaSelector.View view = new ReplicaSelector(mirrored).view();
+      PartHolders holders = view.holdersOfPart(List.of("s0-a", "s0-b"), layout.shardsOf(0));
+      long now = Time.nanos();
+      for (NodeState node : view.replicas(layout, layout.shard(0)).nodes()) {
+        node.typical.add(3_000_000, now);
+      }
+
+      // On this network all take 3 ms, though the mirror has been asked only once.
+      for (int answer = 0; answer < 2000; answer++) {
+        holders.answered(3_000_000, now += 10_000_000);
+      }
+      assertTrue(holders.hasAnyToAsk(now));
+
+      for (int answer = 0; answer < 500; answer++) {
+        holders.answered(30_000_000, now += 10_000_000);
+      }
+      assertFalse(holders.hasAnyToAsk(now));
+    }
+  }
+
+  @Test
+  void aStoreThatSeemsPausedIsPassedOverUntilANodeAnswers() {
+    try (TestFederation mirrored = new TestFederation(folder.resolve("mirrored"), 2, 1)) {
+      mirrored.mirror(0, 1);
+      Layout layout = mirrored.catalog().layout();
+      ReplicaSelector.View view = new ReplicaSelector(mirrored).view();
+      PartHolders holders = view.holdersOfPart(List.of("s0-a", "s0-b"), layout.shardsOf(0));
+      Holders replicas = view.replicas(layout, layout.shard(0));
+      long now = Time.nanos();
+      holders.nodes()[0].sent(now);
+
+      holders.suspectStore(now);
+      assertFalse(holders.hasAnyToAsk(now));
+      assertTrue(layout.shard(0).isMirror(replicas.nodes()[replicas.best(0, now)].name));
+
+      holders.nodes()[0].answered(now, true);
+      assertTrue(holders.hasAnyToAsk(Time.nanos()));
     }
   }
 

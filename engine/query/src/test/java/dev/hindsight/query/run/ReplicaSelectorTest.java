@@ -18,12 +18,12 @@ class ReplicaSelectorTest {
   void aHolderThatStallsNowAndThenGetsFewTurns() {
     Layout layout = Layout.EMPTY.with(new LayoutChange.AddStore("a", List.of(List.of("voter"))));
     try (NettyNetwork network = new NettyNetwork("test", "gateway", 1, null)) {
-      ReplicaSelector.Holders holders =
+      Holders holders =
           new ReplicaSelector(network)
               .view()
               .holdersOfPart(List.of("a", "b", "c", "d", "e", "f"), layout.shardsOf(0));
       for (int answer = 0; answer < 64; answer++) {
-        for (ReplicaSelector.Node node : holders.nodes()) {
+        for (NodeState node : holders.nodes()) {
           boolean stalls = node.name.equals("a") && answer % 3 == 2;
           long sent = Time.nanos() - (stalls ? 40_000_000 : 3_000_000);
           node.sent(sent);
@@ -50,7 +50,7 @@ class ReplicaSelectorTest {
     try (NettyNetwork network = new NettyNetwork("test", "gateway", 1, null)) {
       network.measureBy(byDistance::indexOf);
 
-      ReplicaSelector.Node[] used =
+      NodeState[] used =
           new ReplicaSelector(network).view().replicas(layout, layout.shard(0)).nodes();
 
       assertEquals(

@@ -2,8 +2,6 @@ package dev.hindsight.query.run;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.hindsight.query.run.ReplicaSelector.Holders;
-import dev.hindsight.query.run.ReplicaSelector.Node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +12,15 @@ import org.junit.jupiter.api.Test;
 
 /** A shard is written as the letters of its nodes, in order of preference. This node is s. */
 class RoundTest {
-  private final Map<String, Node> nodes = new HashMap<>();
+  private final Map<String, NodeState> nodes = new HashMap<>();
 
-  private Node node(String name) {
-    return nodes.computeIfAbsent(name, _ -> new Node(name, name.equals("s")));
+  private NodeState node(String name) {
+    return nodes.computeIfAbsent(name, _ -> new NodeState(name, name.equals("s")));
   }
 
   private Holders shard(String letters, int near) {
     return new Holders(
-        Stream.of(letters.split("")).map(this::node).toArray(Node[]::new), near, letters.length());
+        Stream.of(letters.split("")).map(this::node).toArray(NodeState[]::new), near, letters.length());
   }
 
   private String choose(String... shards) {
