@@ -54,6 +54,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Text search](text-search.md) | A search is a pattern, a filter and a sort. A copy's Lucene index only names candidates, in the order in which they rank. |
 | [Execution](execution.md) | Terms travel as their bytes, and a query stays on its connection's event loop. |
 | [A lean engine](lean-engine.md) | Values and signatures are kept by id, the far side of a product is hashed, and repeated values in JSON are copied. |
+| [Fewer rounds](fewer-rounds.md) | Paths are read ahead in their store, and a round is priced by the network. The slowest 1% of queries make 7 rounds in place of 13. |
 | [Round trips](round-trips.md) | Snapshots get a loop of their own; shared connections and cached replies lost. |
 | [Source selection](source-selection.md) | A store is skipped, and a result reused, only on a proof that holds while writes land. |
 | [Stars across stores](stars-across-stores.md) | A list of the subjects that stores share lets each answer a whole star for all the others. |

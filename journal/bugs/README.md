@@ -168,6 +168,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ### `engine/query`
 
+- [On a slow network, a node that was seldom asked made all others look slow](seldom-asked-node-makes-others-slow.md)
 - [A baseline plan across stores multiplied unrelated rows](baseline-across-stores-multiplies-unrelated-rows.md)
 - [A burst of joins with a hung SERVICE passed its client's share of memory](burst-of-service-joins-passes-its-share.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
@@ -359,6 +360,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ### `server/copy`
 
+- [The first `load --replace` after a replica was paused took up to half a minute](replace-waits-for-a-paused-replica.md)
 - [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
 - [`CLEAR NAMED` rewrote the default graph of a `--no-copy` store](clear-named-rewrites-a-no-copy-store.md)
 - [A later `CLEAR NAMED` spoiled the undoing of a delete](clear-named-spoils-an-undo.md)
