@@ -116,7 +116,9 @@ sealed class Holders permits PartHolders {
   /** Whether this is a mirror, and a replica at home is silent but has not long been slow. */
   final boolean standsIn(int replica, long now) {
     return replica >= home
-        && IntStream.range(0, home).anyMatch(i -> (slow >>> i & 1) == 0 && nodes[i].seemsSilent(now));
+        && IntStream.range(0, home)
+            .anyMatch(
+                i -> (slow >>> i & 1) == 0 && nodes[i].silenceNanos(now) > NodeState.SILENT_NANOS);
   }
 
   private void judgeSpeeds() {

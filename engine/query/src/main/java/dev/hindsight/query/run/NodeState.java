@@ -60,17 +60,17 @@ final class NodeState {
   void answered(long sentNanos, boolean well) {
     inFlight.decrementAndGet();
     heardNanos = Time.nanos();
-    trust(heardNanos);
     if (!well) {
       failedNanos = heardNanos;
       return;
     }
     typical.add(heardNanos - sentNanos, heardNanos);
     long took = Math.min(MOST_RECENT_NANOS, heardNanos - sentNanos);
-    recentNanos += ((double) took - recentNanos) / (double) Math.min(typical.answers(), RECENT_ANSWERS);
+    recentNanos +=
+        ((double) took - recentNanos) / (double) Math.min(typical.answers(), RECENT_ANSWERS);
   }
 
-  /** Has it count as silent for a while, unless it answers. */
+  /** Has it count as silent for a while. */
   void suspect(long now) {
     suspectUntilNanos = isSelf ? now : now + FAILED_NANOS;
   }
@@ -99,7 +99,11 @@ final class NodeState {
   }
 
   boolean seemsSilent(long now) {
-    return silenceNanos(now) > SILENT_NANOS || now - suspectUntilNanos < 0;
+    return silenceNanos(now) > SILENT_NANOS || isSuspect(now);
+  }
+
+  boolean isSuspect(long now) {
+    return now - suspectUntilNanos < 0;
   }
 
   long penalty(long now) {

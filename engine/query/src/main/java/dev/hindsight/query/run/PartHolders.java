@@ -13,6 +13,9 @@ import java.util.concurrent.ThreadLocalRandom;
  * <p>Against a mirror they count as one replica, so that it stands in as soon as it would for that.
  */
 final class PartHolders extends Holders {
+  /** A store that falls silent again so soon works in fits, and one answer proves nothing. */
+  private static final long RELAPSE_NANOS = 1_000_000_000;
+
   /** Whether the near ones are asked in turn. Those that share a machine would gain nothing. */
   private final boolean takeTurns;
 
@@ -30,7 +33,10 @@ final class PartHolders extends Holders {
   /** Whether that has long been much more than a mirror's. */
   private boolean isOutpaced;
 
-  private boolean isStoreSuspect;
+  /** Whether the store is suspect, and the next answer clears it. */
+  private boolean endsSuspicion;
+
+  private long suspectedNanos = Time.nanos() - 2 * RELAPSE_NANOS;
   private int passedOver;
 
   PartHolders(
@@ -79,14 +85,15 @@ final class PartHolders extends Holders {
 
   @Override
   boolean mayReplace(NodeState other, NodeState best, long now) {
-    return super.mayReplace(other, best, now) && !(takeTurns && other.isClearlySlowerThan(best, now));
+    return super.mayReplace(other, best, now)
+        && !(takeTurns && other.isClearlySlowerThan(best, now));
   }
 
   @Override
   void answered(long tookNanos, long now) {
     typical.add(tookNanos, now);
-    if (isStoreSuspect) {
-      isStoreSuspect = false;
+    if (endsSuspicion) {
+      endsSuspicion = false;
       replicas.forEach(node -> node.trust(now));
     }
   }
@@ -101,9 +108,12 @@ final class PartHolders extends Holders {
     return false;
   }
 
-  /** Takes the whole store for paused, so that its mirror is asked until one of its nodes answers. */
+  /** Takes the whole store for paused, so that its mirror is asked for a while. */
   void suspectStore(long now) {
-    isStoreSuspect = true;
+    if (replicas.stream().noneMatch(node -> node.isSuspect(now))) {
+      endsSuspicion = now - suspectedNanos > RELAPSE_NANOS;
+      suspectedNanos = now;
+    }
     replicas.forEach(node -> node.suspect(now));
   }
 
@@ -116,7 +126,9 @@ final class PartHolders extends Holders {
     for (int i = 0; i < nodes().length; i++) {
       NodeState node = nodes()[i];
       if (!isLacking(i, now)
-          && (hasMirror ? !node.seemsSilent(now) : node.silenceNanos(now) <= NodeState.OVERDUE_NANOS)) {
+          && (hasMirror
+              ? !node.seemsSilent(now)
+              : node.silenceNanos(now) <= NodeState.OVERDUE_NANOS)) {
         isOutpaced = TypicalTime.isSlow(typical.nanos(), fastestMirrorNanos(now), isOutpaced);
         // A few requests keep the holders' speed known.
         return !isOutpaced || ++passedOver % REQUESTS_PER_PROBE == 0;

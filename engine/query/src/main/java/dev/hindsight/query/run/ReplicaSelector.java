@@ -1,10 +1,7 @@
 package dev.hindsight.query.run;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
-import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import io.netty.channel.SingleThreadEventLoop;
@@ -15,10 +12,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -118,10 +118,8 @@ class PartCallTest {
       Catalog catalog = mirrored.catalog();
       ReplicaSelector.View view = new ReplicaSelector(mirrored).view();
       List<String> holders = List.of("s0-a", "s0-b");
-      PartHolders withMirror =
-          view.holdersOfPart(holders, catalog.layout().shardsOf(0));
-      PartHolders without =
-          view.holdersOfPart(holders, stores.catalog().layout().shardsOf(0));
+      PartHolders withMirror = view.holdersOfPart(holders, catalog.layout().shardsOf(0));
+      PartHolders without = view.holdersOfPart(holders, stores.catalog().layout().shardsOf(0));
       long now = Time.nanos();
       Stream.of(withMirror.nodes()).forEach(node -> node.sent(now));
 
@@ -166,14 +164,19 @@ class PartCallTest {
       PartHolders holders = view.holdersOfPart(List.of("s0-a", "s0-b"), layout.shardsOf(0));
       Holders replicas = view.replicas(layout, layout.shard(0));
       long now = Time.nanos();
-      holders.nodes()[0].sent(now);
 
       holders.suspectStore(now);
       assertFalse(holders.hasAnyToAsk(now));
       assertTrue(layout.shard(0).isMirror(replicas.nodes()[replicas.best(0, now)].name));
 
-      holders.nodes()[0].answered(now, true);
-      assertTrue(holders.hasAnyToAsk(Time.nanos()));
+      holders.answered(45_000_000, now += 45_000_000);
+      assertTrue(holders.hasAnyToAsk(now));
+
+      // After a relapse it is tried again only in half a second.
+      holders.suspectStore(now += 20_000_000);
+      holders.answered(45_000_000, now += 45_000_000);
+      assertFalse(holders.hasAnyToAsk(now));
+      assertTrue(holders.hasAnyToAsk(now + 500_000_000));
     }
   }
 

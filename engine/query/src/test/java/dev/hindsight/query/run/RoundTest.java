@@ -20,7 +20,9 @@ class RoundTest {
 
   private Holders shard(String letters, int near) {
     return new Holders(
-        Stream.of(letters.split("")).map(this::node).toArray(NodeState[]::new), near, letters.length());
+        Stream.of(letters.split("")).map(this::node).toArray(NodeState[]::new),
+        near,
+        letters.length());
   }
 
   private String choose(String... shards) {
