@@ -1,5 +1,6 @@
 package dev.hindsight.catalog;
 
+import java.util.function.IntPredicate;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.Arrays;
@@ -34,6 +35,11 @@ public final class Namespaces {
 
   public boolean containsAll(Namespaces other) {
     return union(other) == this;
+  }
+
+  /** Whether a term could be in it whose namespace passes a test. */
+  public boolean anyMatch(IntPredicate test) {
+    return this == ANY || Arrays.stream(sorted).anyMatch(test);
   }
 
   public boolean isEmpty() {

@@ -1,5 +1,6 @@
 package dev.hindsight.sparql.reasoning;
 
+import java.util.Arrays;
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.IndexedRows;
 import dev.hindsight.core.Term;
@@ -46,6 +47,7 @@ public final class Identity {
             .filter(this::isAlias)
             .mapToInt(Term::namespace)
             .distinct()
+.sorted()
             .toArray();
   }
 
@@ -84,9 +86,9 @@ public final class Identity {
     return aliases.rows();
   }
 
-  /** Each {@link Term#namespace} that has an alias. */
-  public int[] aliasNamespaces() {
-    return aliasNamespaces.clone();
+  /** Whether an alias has this {@link Term#namespace}. */
+  public boolean hasAliasIn(int namespace) {
+    return Arrays.binarySearch(aliasNamespaces, namespace) >= 0;
   }
 
   public boolean isAlias(Term term) {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Rewrites each pattern of a shape, and leaves its operators as they are. */
 final class ShapeRewriter {
@@ -80,8 +81,7 @@ final class ShapeRewriter {
           new Algebra.Minus(rewrite(left, context), rewrite(right, context.ignoringRepeats(true)));
       case Algebra.Filter(var input, var conditions) -> {
         List<Expression> rest = new ArrayList<>(conditions);
-        List<Algebra> joined = input instanceof Algebra.Join it ? it.inputs() : List.of(input);
-        Solutions rows = new Solutions(join(joined, rest, context), context);
+        Solutions rows = new Solutions(join(inputsOf(input), rest, context), context);
         List<Expression> tests = rows.values(rest);
         yield Algebras.filter(rows.pattern, tests);
       }
@@ -90,12 +90,7 @@ final class ShapeRewriter {
         Expression own = rows.value(value);
         yield new Algebra.Extend(rows.pattern, slot, own);
       }
-      case Algebra.Group(var input, var keys, var aggregates) -> {
-        Solutions rows = new Solutions(rewrite(input, context), context);
-        List<Aggregate> own =
-            aggregates.stream().map(it -> it.with(it.slot(), rows.values(it.arguments()))).toList();
-        yield new Algebra.Group(rows.pattern, keys, own);
-      }
+      case Algebra.Group group -> group(group, context);
       case Algebra.Order(var input, var keys) -> {
         Solutions rows = new Solutions(rewrite(input, context), context);
         List<Algebra.SortKey> own =
@@ -117,6 +112,55 @@ final class ShapeRewriter {
           new Algebra.Window(rewrite(input, context), offset, limit);
       case Algebra.Service service -> service;
     };
+  }
+
+  private Algebra group(Algebra.Group group, Context context) {
+    List<Aggregate> distinctly = context.ignoresRepeats ? null : countingDistinctly(group);
+    Solutions rows =
+        new Solutions(
+            rewrite(group.input(), context.ignoringRepeats(context.ignoresRepeats || distinctly != null)),
+            context);
+    // A pattern that needs no rewriting keeps its count, which an index may know.
+    List<Aggregate> aggregates =
+        distinctly == null || rows.pattern.equals(group.input()) ? group.aggregates() : distinctly;
+    List<Aggregate> own =
+        aggregates.stream().map(it -> it.with(it.slot(), rows.values(it.arguments()))).toList();
+    return new Algebra.Group(rows.pattern, group.keys(), own);
+  }
+
+  /**
+   * Where triple patterns have one variable beside the keys, a count of their solutions is a count
+   * of its distinct values, which is up to three times as quick. Null for any other grouping.
+   */
+  private static @Nullable List<Aggregate> countingDistinctly(Algebra.Group group) {
+    List<Algebra> joined = inputsOf(group.input());
+    if (!joined.stream().allMatch(Algebra.Triple.class::isInstance)) {
+      return null;
+    }
+    List<Integer> bound =
+        joined.stream()
+            .map(Algebra.Triple.class::cast)
+            .flatMap(it -> Stream.of(it.subject(), it.predicate(), it.object()))
+            .flatMapToInt(Expression::slots)
+            .distinct()
+            .boxed()
+            .toList();
+    List<Integer> others = bound.stream().filter(slot -> !group.keys().contains(slot)).toList();
+    boolean onlyCounts =
+        group.aggregates().stream()
+            .map(it -> it.onRowsThatBind(bound::contains))
+            .allMatch(it -> it.kind() == Aggregate.Kind.COUNT && it.star() && !it.distinct());
+    if (others.size() != 1 || !onlyCounts) {
+      return null;
+    }
+    List<Expression> counted = List.of(new Operand.Variable(others.getFirst()));
+    return group.aggregates().stream()
+        .map(it -> new Aggregate(it.slot(), it.kind(), true, false, counted, it.separator()))
+        .toList();
+  }
+
+  private static List<Algebra> inputsOf(Algebra pattern) {
+    return pattern instanceof Algebra.Join(var inputs) ? inputs : List.of(pattern);
   }
 
   /** It takes out of the conditions those that it has tested. */

@@ -221,8 +221,11 @@ record SparqlRoutes(
     Dataset given = call.queries().dataset("default-graph-uri", "named-graph-uri");
     Dataset dataset = given != null ? given : parsed.dataset();
     call.queries().name(parsed);
-    new PseudoGraphs(new Lookups(call, null)::hasTriples)
-        .check(parsed.shape(), parsed.parameters(), dataset);
+    PseudoGraphs pseudo = new PseudoGraphs(new Lookups(call, null)::hasTriples);
+    pseudo.check(parsed.shape(), parsed.parameters(), dataset);
+    for (Term links : call.queries().entailment().sameAs()) {
+      pseudo.check(links);
+    }
     return dataset;
   }
 

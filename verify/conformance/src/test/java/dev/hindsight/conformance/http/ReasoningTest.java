@@ -221,6 +221,29 @@ class ReasoningTest extends OnSmallCluster {
   }
 
   @Test
+  void blankNodesServeAsClassesPropertiesAndIds() {
+    insert(
+        "b",
+        """
+        :Injected rdfs:subClassOf [ rdfs:subClassOf :Drug ] .
+        :treatedBy rdfs:subPropertyOf [ owl:inverseOf :treats ] .
+        :clot :treatedBy [ owl:sameAs :warfarin, :coumadin ]""");
+    assertEquals(List.of("aspirin", "coumadin", "heparin"), rows(client.get(target(DRUGS, BOTH))));
+    assertEquals(
+        List.of("coumadin,treats"), rows(client.get(target("SELECT * { ?d ?p :clot }", BOTH))));
+  }
+
+  @Test
+  void aListOfNamesIsSearchedThroughSubproperties() {
+    insert("b", ":brand rdfs:subPropertyOf rdfs:label . :coumadin owl:sameAs :warfarin");
+    insert("a", ":warfarin :brand 'Jantoven' . :coumadin rdfs:label 'Jantoven'");
+    String query =
+        "SELECT ?d { VALUES ?name { 'jantoven' 'none' } ?d <http://jena.apache.org/text#query> ?name }";
+    assertEquals(List.of("coumadin", "warfarin"), rows(client.get(target(query, REASONING))));
+    assertEquals(List.of("coumadin"), rows(client.get(target(query, BOTH))));
+  }
+
+  @Test
   void whatCannotBeMergedIsRefused() {
     insert("b", ":coumadin owl:sameAs :warfarin");
     for (String query :
@@ -231,6 +254,7 @@ class ReasoningTest extends OnSmallCluster {
       assertEquals("400 UNSUPPORTED", reply.problem());
       assertTrue(reply.body().contains("sameAs"), reply.body());
     }
+    assertEquals("400 UNSUPPORTED", client.get(target(DRUGS, "sameAs=urn:x-arq:UnionGraph")).problem());
     String update = "INSERT { ?d a <urn:Seen> } WHERE { ?d a <urn:Drug> }";
     assertEquals(
         400,
