@@ -1,5 +1,6 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.algebra.IndexedRows;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
@@ -21,6 +22,7 @@ final class QuerySample {
   static final long LATELY_NANOS = 20_000_000_000L;
 
   private static final int MAX_BYTES_PER_PARAMETER = 256;
+  private static final long MAX_SHARED_BYTES = Runtime.getRuntime().maxMemory() / 512;
   private static final int MAX_DATASET_BYTES = 4 << 10;
 
   private static final Deadline PAST = Deadline.afterMillis(0);
@@ -56,10 +58,18 @@ final class QuerySample {
   static boolean canKeep(Query query) {
     long bytes = 0;
     for (Term parameter : query.parameters()) {
-      bytes += parameter.bytes().length;
+      bytes += isShared(parameter) ? 0 : parameter.bytes().length;
     }
     return bytes <= MAX_BYTES_PER_PARAMETER * (query.parameters().length + 2L)
         && query.dataset().bytesHeld() <= MAX_DATASET_BYTES;
+  }
+
+  /** A table that many queries share costs a sample nothing, until it outlasts their links. */
+  private static boolean isShared(Term parameter) {
+    int length = parameter.bytes().length;
+    return length > MAX_BYTES_PER_PARAMETER
+        && length <= MAX_SHARED_BYTES
+        && IndexedRows.indexOf(parameter) != null;
   }
 
   /** This query stands for {@code runs} of the {@code recentRuns} that came with it. */

@@ -1,9 +1,9 @@
 package dev.hindsight.catalog;
 
-import java.util.function.IntPredicate;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /** A superset of some terms' {@code Term.namespace} values. Past a cap it becomes {@link #ANY}. */
 public final class Namespaces {

@@ -1,11 +1,11 @@
 package dev.hindsight.sparql.reasoning;
 
-import java.util.Arrays;
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.IndexedRows;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -47,7 +47,7 @@ public final class Identity {
             .filter(this::isAlias)
             .mapToInt(Term::namespace)
             .distinct()
-.sorted()
+            .sorted()
             .toArray();
   }
 

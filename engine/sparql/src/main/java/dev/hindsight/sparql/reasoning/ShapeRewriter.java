@@ -118,7 +118,9 @@ final class ShapeRewriter {
     List<Aggregate> distinctly = context.ignoresRepeats ? null : countingDistinctly(group);
     Solutions rows =
         new Solutions(
-            rewrite(group.input(), context.ignoringRepeats(context.ignoresRepeats || distinctly != null)),
+            rewrite(
+                group.input(),
+                context.ignoringRepeats(context.ignoresRepeats || distinctly != null)),
             context);
     // A pattern that needs no rewriting keeps its count, which an index may know.
     List<Aggregate> aggregates =

@@ -144,7 +144,9 @@ public final class CallQueries {
         stores,
         call.deadline(),
         call.parameters().chooses("planner", "learned", "baseline"),
-        !call.parameters().chooses("cache", "on", "off") && transaction == null,
+        !call.parameters().chooses("cache", "on", "off")
+            && transaction == null
+            && (rules == null || rules.allowCaching()),
         transaction,
         null,
         transaction != null ? ServingCopy.NONE : copy,

@@ -55,6 +55,10 @@ public final class CallRules {
     return current().rewriting(parsed, dataset, call.readCatalog(), stores);
   }
 
+  boolean allowCaching() {
+    return current().allowCaching();
+  }
+
   /** Tells the client if there are axioms that its answer does not follow. */
   public void label() {
     int unused = current().unusedAxioms();

@@ -19,6 +19,7 @@ import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.forward.Forward.Outcome;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.reasoning.Reader;
+import dev.hindsight.gateway.reasoning.Rules;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
@@ -103,6 +104,7 @@ public final class HolderService implements Network.Handler {
     private boolean finished;
     private boolean refused;
     private boolean outdated;
+    private boolean allowsCaching = true;
 
     Run(Forward.Kind kind, Deadline deadline, long ageNanos, Forward forward) {
       super(
@@ -207,11 +209,9 @@ public final class HolderService implements Network.Handler {
               backend.copy(),
               this,
               memory.hold());
-      return backend
-          .reasoner()
-          .rules(forward.entailment(), reader)
-          .rewriting(parsed, forward.dataset(), read, forward.stores())
-          .applyTo(parsed);
+      Rules rules = backend.reasoner().rules(forward.entailment(), reader);
+      allowsCaching = rules.allowCaching();
+      return rules.rewriting(parsed, forward.dataset(), read, forward.stores()).applyTo(parsed);
     }
 
     private Query query(ParsedQuery parsed, Catalog read) {
@@ -223,7 +223,7 @@ public final class HolderService implements Network.Handler {
           forward.stores(),
           deadline,
           forward.baseline(),
-          forward.cache(),
+          forward.cache() && allowsCaching,
           null,
           null,
           backend.copy(),

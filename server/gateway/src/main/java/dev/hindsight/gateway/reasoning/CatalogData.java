@@ -16,7 +16,6 @@ record CatalogData(Summary summary, long stores, Identity identity) implements S
   /** Only a store that may hold any predicate at all may hold this one. */
   private static final Term UNLISTED = Term.string("no predicate");
 
-
   @Override
   public boolean mayHave(Term predicate) {
     return (summary.stores(predicate) & stores) != 0;
@@ -34,10 +33,7 @@ record CatalogData(Summary summary, long stores, Identity identity) implements S
 
   @Override
   public boolean mayHaveAliasObject(Term predicate) {
-    return inAny(
-        predicate,
-        store -> summary.objects(store, predicate),
-        identity::hasAliasIn);
+    return inAny(predicate, store -> summary.objects(store, predicate), identity::hasAliasIn);
   }
 
   @Override
@@ -47,6 +43,8 @@ record CatalogData(Summary summary, long stores, Identity identity) implements S
   }
 
   private boolean inAny(Term predicate, IntFunction<Namespaces> side, IntPredicate test) {
-    return Store.idsIn(summary.stores(predicate) & stores).mapToObj(side).anyMatch(it -> it.anyMatch(test));
+    return Store.idsIn(summary.stores(predicate) & stores)
+        .mapToObj(side)
+        .anyMatch(it -> it.anyMatch(test));
   }
 }

@@ -63,6 +63,11 @@ public final class Rules {
             anew);
   }
 
+  /** Whether an answer by these rules may be kept, in the result cache or in a view. */
+  public boolean allowCaching() {
+    return kept != null;
+  }
+
   public int unusedAxioms() {
     return schema.unusedCount();
   }

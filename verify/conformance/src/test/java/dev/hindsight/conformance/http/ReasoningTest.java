@@ -3,6 +3,7 @@ package dev.hindsight.conformance.http;
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -92,7 +93,11 @@ class ReasoningTest extends OnSmallCluster {
   @Test
   void theSchemaOfAStoreThatIsNotCopiedIsNotKept() {
     Client gateway = cluster.gatewayNotCopying("b");
-    assertEquals(List.of("aspirin", "warfarin"), rows(gateway.get(target(DRUGS, REASONING))));
+    for (int time = 0; time < 4; time++) {
+      Client.Reply reply = gateway.get(target(DRUGS, REASONING + "&store=a"));
+      assertEquals(List.of("aspirin", "warfarin"), rows(reply));
+      assertNotEquals("cache", reply.header("Hindsight-Served"));
+    }
     assertEquals(0, metric(gateway, "hindsight_reasoning_bytes"));
   }
 
@@ -254,7 +259,8 @@ class ReasoningTest extends OnSmallCluster {
       assertEquals("400 UNSUPPORTED", reply.problem());
       assertTrue(reply.body().contains("sameAs"), reply.body());
     }
-    assertEquals("400 UNSUPPORTED", client.get(target(DRUGS, "sameAs=urn:x-arq:UnionGraph")).problem());
+    assertEquals(
+        "400 UNSUPPORTED", client.get(target(DRUGS, "sameAs=urn:x-arq:UnionGraph")).problem());
     String update = "INSERT { ?d a <urn:Seen> } WHERE { ?d a <urn:Drug> }";
     assertEquals(
         400,
