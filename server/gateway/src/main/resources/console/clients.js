@@ -18,11 +18,12 @@ const useCard = ({ clients }) =>
   card(
     bar("Use by client"),
     table(
-      ["Client", "CPU", "Limit", "Requests", "Refused", "Last refusal"],
+      ["Client", "CPU", "Limit", "Time limit", "Requests", "Refused", "Last refusal"],
       clients.map((use) => [
         use.client,
         seconds(use.cpuSeconds),
         limit(use.maxCores),
+        use.maxTimeoutSeconds ? seconds(use.maxTimeoutSeconds) : "",
         count(use.requests),
         count(use.refusals),
         use.lastRefusal ?? "",

@@ -2,6 +2,7 @@
 
 import { token } from "./api.js";
 import { clientsPage } from "./clients.js";
+import { connectPage } from "./connect.js";
 import { copiesPage } from "./copies.js";
 import { dataPage } from "./data.js";
 import { byId } from "./dom.js";
@@ -26,6 +27,7 @@ const pages = {
   query: queryPage,
   search: searchPage,
   resource: resourcePage,
+  connect: connectPage,
   data: dataPage,
   named: namedPage,
   shapes: shapesPage,

@@ -2,7 +2,7 @@
 
 import { describing, labelling, LABEL } from "./labels.js";
 import { stringTerm } from "./snapshot.js";
-import { caption } from "./terms.js";
+import { caption, resourceTerm, valueOf } from "./terms.js";
 
 const MOST_SHOWN = 30;
 const MOST_LABELS = 100;
@@ -16,25 +16,43 @@ const WORD = /[\p{sc=Han}\p{sc=Hiragana}\p{So}\p{No}]|[[\p{L}\p{M}\p{N}]--[\p{sc
 /** Few letters are a few edits from too many other words. */
 const editsFor = (word) => (word.length > 5 ? 2 : word.length > 3 ? 1 : 0);
 
-/** Lucene's syntax for texts with every word: whole, or in a name also begun or misspelt. The scores of the three add up. */
-function searchFor(typed, inProse) {
+/** Shorter ones, such as the R of (R)-warfarin, are too common to make a name near. */
+const LEAST_TELLING_LETTERS = 3;
+
+const trimmed = (word) => word.replace(/^[^\p{L}\p{N}]+|[^\p{L}\p{M}\p{N}]+$/gu, "");
+
+function wordsIn(typed, separator) {
   const text = typed.normalize("NFC").toLowerCase();
-  return text
-    .slice(0, [...text.matchAll(WORD)][MOST_WORDS]?.index)
-    .split(/\s+/)
-    .map((word) => word.replace(/^[^\p{L}\p{N}]+|[^\p{L}\p{M}\p{N}]+$/gu, ""))
-    .filter(Boolean)
-    .map((word) => {
-      const escaped = word.replace(/[+\-&|!(){}[\]^"~*?:\\/]/g, "\\$&");
-      if (inProse) return escaped;
-      return `(${escaped} OR ${escaped}*${editsFor(word) > 0 ? ` OR ${escaped}~${editsFor(word)}` : ""})`;
-    })
-    .join(" AND ");
+  return text.slice(0, [...text.matchAll(WORD)][MOST_WORDS]?.index).split(separator).map(trimmed).filter(Boolean);
 }
 
-/** Gives the best as `{ resource, name, matched, predicate, types }`, and whether there may be more. */
+const escaped = (word) => word.replace(/[+\-&|!(){}[\]^"~*?:\\/]/g, "\\$&");
+
+/** Lucene's syntax for a word that is whole, begun or misspelt. The scores of the three add up. */
+const anyForm = (word) => `(${escaped(word)} OR ${escaped(word)}*${editsFor(word) > 0 ? ` OR ${escaped(word)}~${editsFor(word)}` : ""})`;
+
+/**
+ * Gives the best as `{ resource, name, matched, predicate, types, isNearest }`, and whether there may be more.
+ * If no name has every word, it gives the nearest: those that are most made of some of the words.
+ */
 export async function findMatches(typed, snapshot, inProse = false) {
-  const words = searchFor(typed, inProse);
+  const words = wordsIn(typed, /\s+/);
+  const found = await search(words.map(inProse ? escaped : anyForm).join(" AND "), snapshot, inProse);
+  const parts = wordsIn(typed, /[^\p{L}\p{M}\p{N}]+/u);
+  if (inProse || found.matches.length > 0 || parts.length < 2 || resourceTerm(typed.replace(/^<(.*)>$/, "$1"))) return best(found);
+
+  const telling = parts.filter((word) => word.length >= LEAST_TELLING_LETTERS);
+  const nearest = await search(telling.map(anyForm).join(" OR "), snapshot, false);
+  // A drug is mostly named before its salt or its form, so of equal names the one with the earlier word leads.
+  const place = ({ matched }) => [...telling, ""].findIndex((word) => valueOf(matched).toLowerCase().includes(word));
+  const score = (match) => Number(valueOf(match.score));
+  nearest.matches.sort((one, other) => score(other) - score(one) || place(one) - place(other));
+  return best({ ...nearest, matches: nearest.matches.map((match) => ({ ...match, isNearest: true })) });
+}
+
+const best = ({ matches, more }) => ({ matches: matches.slice(0, MOST_SHOWN), more: more || matches.length > MOST_SHOWN });
+
+async function search(words, snapshot, inProse) {
   if (!words) return { matches: [], more: false };
   const labels = await labelling();
   const searched = inProse ? await describing() : labels;
@@ -46,7 +64,7 @@ export async function findMatches(typed, snapshot, inProse = false) {
   const order = "ORDER BY DESC(?score) ?preference ?matched ?resource";
   const rows = await snapshot.select(
     `PREFIX text: <http://jena.apache.org/text#>
-    SELECT ?resource ?name ?predicate ?matched ?type ?typeName {
+    SELECT ?resource ?score ?name ?predicate ?matched ?type ?typeName {
       ${labels.named(keys, `{ SELECT * { ${hits} } ${order} LIMIT ${MOST_LABELS} }`)}
       OPTIONAL { ?resource a ?type OPTIONAL { ?type <${LABEL}> ?typeName FILTER(LANG(?typeName) IN ("", "en", $language)) } }
     } ${order} ?type`,
@@ -57,5 +75,5 @@ export async function findMatches(typed, snapshot, inProse = false) {
     types: [...new Map(own.filter(({ type }) => type).map(({ type, typeName }) => [type, caption(type, typeName)])).values()],
   }));
   const texts = new Set(rows.map(({ resource, predicate, matched }) => resource + predicate + matched));
-  return { matches: matches.slice(0, MOST_SHOWN), more: matches.length > MOST_SHOWN || texts.size === MOST_LABELS };
+  return { matches, more: texts.size === MOST_LABELS };
 }

@@ -13,7 +13,8 @@ function stores(source) {
     kept.length > LISTED_STORES
       ? chip(`${kept.length} stores`, "store", kept.join(", "))
       : kept.map((name) => chip(name, "store")),
-    skipped.length > 0 && chip(`${skipped.length} skipped`, "", proofs.join("\n")),
+    skipped.length > 0 &&
+      html("details", { class: "skipped" }, html("summary", {}, `${skipped.length} skipped`), proofs.map((proof) => html("div", {}, proof))),
   ];
 }
 

@@ -73,6 +73,9 @@ function placesFor(keys) {
   return new Map(measured.map(([key, at]) => [key, low === high ? 0.5 : (at - low) / (high - low)]));
 }
 
+/** Many leading zeros would push the decimal point off the chart's edge. */
+const levelText = (level) => (level !== 0 && Math.abs(level) < 0.001 ? Number(level.toPrecision(3)).toExponential() : roughly(level));
+
 /** A whole dateTime is too long for the axis, which shows the part that varies. */
 function tickText(key, keys) {
   if (Number.isNaN(timeOf(key))) return clipped(words(key), 11);
@@ -112,7 +115,7 @@ export function lineChart(points, width) {
       { viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": "Line chart" },
       levels.map((level) => [
         svg("line", { class: "grid", x1: LEFT, x2: width - RIGHT, y1: y(level), y2: y(level) }),
-        svg("text", { class: "level", x: LEFT - 8, y: y(level) + 4 }, roughly(level)),
+        svg("text", { class: "level", x: LEFT - 8, y: y(level) + 4 }, levelText(level)),
       ]),
       ticks.map((key) => svg("text", { x: x(key), y: HEIGHT - 4 }, tickText(key, keys))),
       lines.map(line),

@@ -1,15 +1,14 @@
 // A resource's page: what it says, and what is said of it.
 
+import { connectAddress } from "./connect.js";
 import { bar, button, byId, card, count, failureNote, html, note } from "./dom.js";
 import { INCOMING, openFacts, OUTGOING } from "./facts.js";
 import { groupView } from "./group.js";
 import { linkTo, offerLink, usesOf } from "./links.js";
 import { predicates } from "./names.js";
 import { Snapshot } from "./snapshot.js";
-import { caption, resourceTerm } from "./terms.js";
+import { caption, resourceTerm, TYPE } from "./terms.js";
 import { DAMAGED_LINK, decoded } from "./visit.js";
-
-const TYPE = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 
 /** Each group takes a query, and a container may have a predicate for each of its members. */
 const GROUPS_AT_ONCE = 60;
@@ -69,6 +68,7 @@ function heading(iri, title, version, isPredicate) {
       { class: "bar" },
       html("code", {}, iri),
       html("span", {}, `version ${version}`),
+      html("a", { href: connectAddress({ from: resourceTerm(iri) }) }, "Connect to…"),
       isPredicate && html("a", { href: linkTo(usesOf(iri)) }, "Query its uses as a predicate"),
       /^https?:\/\//i.test(iri) && html("a", { href: iri, target: "_blank", rel: "noopener noreferrer" }, "Visit its site ↗"),
       html("span", { class: "actions" }, shared, button("Share", () => offerLink(shared, location.href))),

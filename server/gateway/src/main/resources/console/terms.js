@@ -4,6 +4,7 @@ import { count, html } from "./dom.js";
 
 const SHOWN_CHARACTERS = 2000;
 export const XSD = "http://www.w3.org/2001/XMLSchema#";
+export const TYPE = "<http://www.w3.org/1999/02/22-rdf-syntax-ns#type>";
 const ESCAPES = { t: "\t", n: "\n", r: "\r", b: "\b", f: "\f" };
 
 function shorten(iri, prefixes) {

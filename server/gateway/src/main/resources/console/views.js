@@ -8,11 +8,11 @@ const time = (seconds) => millis(1000 * seconds);
 
 const cost = (view) => view.fillSeconds + view.upkeepSeconds + view.readSeconds;
 
-function constants({ keyedBy, testedOnRead, oneViewForEach }) {
+function constants({ keyedBy, testedOnRead, oneViewForEach, constants: values = [] }) {
   return [
     ["keyed by", keyedBy],
     ["tests", testedOnRead],
-    ["one view for each", oneViewForEach],
+    ["one view for each", oneViewForEach.map((name, index) => (values[index] ? `${name} (here ${values[index]})` : name))],
   ]
     .filter(([, names]) => names.length > 0)
     .map(([role, names]) => `${role} ${names.join(", ")}`)

@@ -60,6 +60,11 @@ final class ViewMaintenance {
     model = first.forUpkeep(at, 0);
   }
 
+  /** The value that a fixed parameter has in all of the view's queries. */
+  Term constant(int parameter) {
+    return model.parameters()[parameter];
+  }
+
   long version() {
     return at.version();
   }

@@ -28,6 +28,11 @@ final class ViewReports {
             "%d runs of its shape were heavy, at %.1f ms each",
             shape.heavyRuns(),
             shape.meanMillis()));
+    report.put(
+        "constants",
+        view.definition().fixed().stream()
+            .map(index -> "%.200s".formatted(view.maintenance().constant(index)))
+            .toList());
     report.put("version", view.maintenance().version());
     report.put("partitions", view.partitions().all().size());
     report.put("bytes", view.partitions().bytes());

@@ -364,7 +364,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
   }
 
   /**
-   * Each view, why it is kept, and what it costs and saves, ready for JSON. No constant is shown.
+   * Each view, why it is kept, and what it costs and saves, ready for JSON.
    */
   public List<Map<String, Object>> describe() {
     return held().stream()

@@ -61,6 +61,16 @@ public final class Origins {
     return true;
   }
 
+  /** Whether a page of a loopback name, or of a gateway with tokens, calls its own gateway. */
+  boolean isFromOwnPage(Exchange exchange) {
+    String host = exchange.header(HttpHeaderNames.HOST);
+    String site = exchange.header(FETCH_SITE);
+    return (!open || (host != null && LOOPBACK.matcher(host).matches()))
+        && (site != null
+            ? site.equals("same-origin")
+            : exchange.origin().equalsIgnoreCase(exchange.header(HttpHeaderNames.ORIGIN)));
+  }
+
   private boolean isAllowedHost(String host) {
     return allowed.contains("http://" + host) || allowed.contains("https://" + host);
   }

@@ -45,12 +45,13 @@ public final class Policies {
   }
 
   /**
-   * The rules to check a request's head by. This gateway may have missed a change, so for a page or
+   * The rules to check a request's head by. This gateway may have missed a change, so for another site's page or
    * an unknown host it first asks the ledger.
    */
   public Rules forHeadOf(Exchange exchange) {
     Rules rules = latest();
-    if (exchange.header(HttpHeaderNames.ORIGIN) == null && rules.origins().knowsHost(exchange)) {
+    if ((exchange.header(HttpHeaderNames.ORIGIN) == null || rules.origins().isFromOwnPage(exchange))
+        && rules.origins().knowsHost(exchange)) {
       return rules;
     }
     return fresh(exchange::await);

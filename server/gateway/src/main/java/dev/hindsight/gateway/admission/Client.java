@@ -20,6 +20,9 @@ public final class Client extends CpuAccount {
   /** What it was told when it was last refused. */
   volatile @Nullable String lastRefusal;
 
+  /** The longest timeout that it may have, or 0 for any. */
+  volatile long timeLimitMillis;
+
   volatile long refusedNanos = Time.nanos() - LATELY_REFUSED_NANOS;
 
   /** How often it may run a query as a light one, though the shape has lately been slow. */

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import dev.hindsight.core.Release;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -19,6 +20,7 @@ public final class Clients {
    * What the clients of one name have used.
    *
    * @param maxCores their limit on each gateway, if they have one
+   * @param maxTimeoutSeconds the longest that their requests may take, if that is limited
    * @param lastRefusal the reason for the latest refusal, from where they had the most
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -28,6 +30,7 @@ public final class Clients {
       long requests,
       long refusals,
       @Nullable Double maxCores,
+      @Nullable Double maxTimeoutSeconds,
       @Nullable String lastRefusal) {
     public Use plus(Use other) {
       return new Use(
@@ -36,11 +39,18 @@ public final class Clients {
           requests + other.requests,
           refusals + other.refusals,
           maxCores != null ? maxCores : other.maxCores,
+          maxTimeoutSeconds != null ? maxTimeoutSeconds : other.maxTimeoutSeconds,
           refusals >= other.refusals ? lastRefusal : other.lastRefusal);
     }
 
-    public Use countsOnly() {
-      return new Use(client, cpuSeconds, requests, refusals, null, null);
+    /** With only the fields that gateways of a level know, since they fail on any other. */
+    public Use atLevel(int level) {
+      if (level >= Release.THIRD_LEVEL) {
+        return this;
+      }
+      return level >= Release.SECOND_LEVEL
+          ? new Use(client, cpuSeconds, requests, refusals, maxCores, null, lastRefusal)
+          : new Use(client, cpuSeconds, requests, refusals, null, null, null);
     }
   }
 
@@ -63,6 +73,7 @@ public final class Clients {
                         each.requests.sum(),
                         each.refusals.sum(),
                         each.isLimited() ? each.cores() : null,
+                        each.timeLimitMillis > 0 ? each.timeLimitMillis / 1e3 : null,
                         each.lastRefusal))
             .toList());
   }

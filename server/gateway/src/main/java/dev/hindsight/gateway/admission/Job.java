@@ -478,6 +478,14 @@ public abstract class Job implements Congestion, AutoCloseable {
     return clientQueues.client().name;
   }
 
+  /** Has its client listed with a limit on its timeouts, or with none for 0. */
+  public final void listTimeLimit(long millis) {
+    Client client = clientQueues.client();
+    if (client.timeLimitMillis != millis) {
+      client.timeLimitMillis = millis;
+    }
+  }
+
   /** Counts it among its client's refusals. */
   public final void wasRefused(String why) {
     clientQueues.client().lastRefusal = why;

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.core.Refusal;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -87,6 +88,7 @@ public final class Call implements AutoCloseable {
             : caller.identity();
     limits = backend.callers().limits(caller);
     job = new CallJob(backend.admission(), exchange, client, this::clientName, limits.mostCores());
+    job.listTimeLimit(Objects.requireNonNullElse(limits.timeoutMillis(), 0L));
     exchange.spoolIn(backend.scratch());
   }
 
@@ -413,6 +415,15 @@ public final class Call implements AutoCloseable {
         queries.shape(),
         "text",
         text.substring(0, Math.min(text.length(), LISTED_CHARACTERS)));
+  }
+
+  /** A failure as its client is to hear it. A queue that its own limit may have caused says so. */
+  public HindsightException explained(HindsightException failure) {
+    return failure instanceof Refusal && limits.cores() != null
+        ? new Refusal(
+            "this client is held to its limit of %s cores on each gateway, and %s"
+                .formatted(limits.cores(), failure.getMessage()))
+        : failure;
   }
 
   /** Hears of the failure that ends it. */

@@ -175,8 +175,9 @@ public final class Router implements Consumer<Exchange> {
             authorize(route, right, call);
             dispatch(route, call);
           } catch (HindsightException failure) {
-            call.failed(failure);
-            throw failure;
+            HindsightException told = call.explained(failure);
+            call.failed(told);
+            throw told;
           }
         }
       }

@@ -187,11 +187,8 @@ public final class RunningRoutes {
     };
   }
 
-  /** A gateway of the first level fails on a field that it does not know. */
   private List<Clients.Use> ownClients() {
-    return network.level() >= Release.SECOND_LEVEL
-        ? clients.busiest()
-        : clients.busiest().stream().map(Clients.Use::countsOnly).toList();
+    return clients.busiest().stream().map(use -> use.atLevel(network.level())).toList();
   }
 
   private Found fromHere(List<Map<String, Object>> entries) {

@@ -102,6 +102,60 @@ class ConsoleBrowsingTest extends InBrowser {
   }
 
   @Test
+  void aNameWithASaltOrAPrefixGetsTheNearestNamesMarkedAsSuch() throws IOException {
+    insert("b", ":D4 rdfs:label 'Sodium' . :D5 rdfs:label 'Metformin' . :D6 rdfs:label 'R' .");
+    assertEquals(List.of("Warfarin", "Sodium", "Warfarin prodrug"), search("warfarin sodium"));
+    browser.awaitText("#search .bar", "3 nearest names");
+    assertEquals(3, browser.texts(".match .chip.baseline").size());
+    browser.screenshot("nearest-names");
+    assertEquals(List.of("Warfarin", "Warfarin prodrug"), search("(R)-warfarin"));
+    assertEquals(List.of("Metformin"), search("metformin HCl"));
+    assertEquals(List.of("Warfarin prodrug"), search("warfarin prodrug"));
+    assertEquals(List.of(), browser.texts(".match .chip.baseline"));
+  }
+
+  @Test
+  void connectToDrawsTheShortestPathsAndAvoidsWhatIsUnticked() throws IOException {
+    insert("b", ":D2 lab:inhibits :G2 . :G2 lab:binds :G1 ; rdfs:label \"%s\" .".formatted(MARKUP));
+    visit(IDS + "G1");
+    browser.awaitText("#resource h1", "VKORC1");
+    browser.click("Connect to…");
+    browser.awaitText("#connect h1", "VKORC1 to …");
+    browser.type("#other-end", "aspirin");
+    browser.awaitText("#connect .match", "Acetylsalicylic acid");
+    browser.script("document.querySelector('#connect .match').click()");
+    browser.awaitText("#connect .bar", "2 shortest paths");
+    String throughMarkup = "VKORC1 ← binds ← " + MARKUP + " ← inhibits ← Acetylsalicylic acid";
+    assertEquals(
+        List.of(throughMarkup, "VKORC1 ← targets ← Warfarin ← interacts with ← Acetylsalicylic acid"),
+        browser.texts(".paths li"));
+    assertEquals(4, browser.texts(".diagram .node").size());
+    assertEquals(4, browser.texts(".diagram .edge").size());
+    browser.screenshot("connect");
+
+    untick("targets");
+    browser.awaitText("#connect .bar", "1 shortest path");
+    assertEquals(List.of(throughMarkup), browser.texts(".paths li"));
+    untick("Follow links backwards too");
+    browser.awaitText("#connect .bar", "No path");
+    browser.back();
+    browser.awaitText("#connect .bar", "1 shortest path");
+    browser.click("Open as a query");
+    browser.awaitText(".CodeMirror", "path:search");
+    browser.click("Run");
+    browser.awaitText("#outcome", "2 rows");
+
+    browser.script("location.hash = '#connect/no%20iri,,both'");
+    browser.awaitText("#connect", "That link is damaged");
+  }
+
+  private void untick(String choice) {
+    browser.script(
+        "[...document.querySelectorAll('.choices label')].find(it => it.textContent === arguments[0]).click()",
+        choice);
+  }
+
+  @Test
   void aMisspeltNameLeadsToItsDrugAndBackAgain() throws IOException {
     assertEquals(List.of("Warfarin", "Warfarin prodrug"), search("warferin"));
     assertEquals(List.of("Drug"), browser.texts(".match .chip"));

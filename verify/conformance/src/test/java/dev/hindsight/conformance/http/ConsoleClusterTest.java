@@ -284,7 +284,7 @@ class ConsoleClusterTest extends InBrowser {
   void aClientIsShownWithItsLimitAndWhyItWasRefused() {
     Client guarded = cluster.gateway("root-token", List.of(), List.of());
     Client root = guarded.token("root-token");
-    String order = "{\"name\": \"capped\", \"read\": [\"*\"], \"maxCores\": 0.01}";
+    String order = "{\"name\": \"capped\", \"read\": [\"*\"], \"maxCores\": 0.01, \"maxTimeout\": \"45s\"}";
     Client capped = guarded.token(root.issue(order));
     load("a", numbered(3000));
     Client.Reply reply;
@@ -296,7 +296,9 @@ class ConsoleClusterTest extends InBrowser {
 
     browser.open(guarded.url() + "/#clients");
     browser.type("#token", "root-token", Keys.ENTER);
-    browser.awaitText("#clients td", "0.01 cores");
+    browser.awaitText("#clients td", "0.01 cores a gateway");
+    browser.awaitText("#clients td", "45 s");
+    browser.awaitText("#clients td", "is held to its limit of 0.01 cores");
     browser.awaitText("#clients td", reply.json().get("detail").asText());
   }
 

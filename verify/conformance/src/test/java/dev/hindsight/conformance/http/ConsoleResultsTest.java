@@ -23,6 +23,13 @@ class ConsoleResultsTest extends InBrowser {
   }
 
   @Test
+  void anAxisOfTinyValuesKeepsItsDecimalPoint() {
+    submit("Run", "SELECT ?k ?n { VALUES (?k ?n) { ('a' 1.5e-9) ('b' 2.4e-9) } }", "2 rows");
+    browser.click("Line");
+    assertEquals(List.of("0", "5e-10", "1e-9", "1.5e-9", "2e-9", "2.5e-9"), browser.texts(".level"));
+  }
+
+  @Test
   void aChartOfALongAnswerSaysThatItHasOnlyTheFirstRows() {
     load("a", numbered(1806));
     submit("Run", "SELECT ?s (STRLEN(?o) AS ?n) { ?s ?p ?o }", "The first 1,000");

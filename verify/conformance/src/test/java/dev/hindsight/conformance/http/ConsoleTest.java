@@ -110,6 +110,8 @@ class ConsoleTest extends InBrowser {
     assertEquals(3, browser.texts("[title='estimated rows']").size());
     assertEquals(3, browser.texts(".plan .time").size());
     browser.texts(".plan .time").forEach(time -> assertTrue(time.matches("[\\d.]+ m?s"), time));
+    browser.script("document.querySelector('.plan li li .skipped summary').click()");
+    assertTrue(browser.texts(".plan li li .skipped[open] div").getFirst().startsWith("a: "));
     browser.screenshot("plan");
     submit("Explain", "ASK { ?drug <urn:q> 'one' }", "?drug :q \"one\"");
     submit("Analyze", "DESCRIBE <urn:s1>", "Rows: 2.");
