@@ -1,0 +1,220 @@
+package dev.hindsight.conformance.http;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How path search, LATERAL and a text search for a variable are written, and what is refused. */
+class PathSearchTest extends OnSmallCluster {
+  static final String PREFIXES =
+      """
+      PREFIX : <urn:> PREFIX path: <http://www.ontotext.com/path#>
+      PREFIX text: <http://jena.apache.org/text#>
+      """;
+  private static final String EDGES =
+      "path:startNode ?s ; path:propertyBinding ?p ; path:endNode ?e ;"
+          + " path:pathIndex ?i ; path:resultBindingIndex ?k";
+
+  @BeforeEach
+  void addDiamond() {
+    load("a", "<urn:a> <urn:p> <urn:b> .\n<urn:a> <urn:q> <urn:c> .\n<urn:b> <urn:p> <urn:c> .");
+    load("b", "<urn:b> <urn:p> <urn:d> .\n<urn:c> <urn:p> <urn:d> .\n<urn:d> <urn:name> \"Dee\" .");
+  }
+
+  private List<String> rows(String query) {
+    return client.rows(PREFIXES + query).stream().map(row -> row.replace("urn:", "")).toList();
+  }
+
+  private static String search(String kind, String settings) {
+    return "SERVICE path:search { <urn:path> path:findPath path:%s ; %s }"
+        .formatted(kind, settings);
+  }
+
+  @Test
+  void pathsAreNumberedByLengthAndThenByTheirTerms() {
+    String ends = "path:sourceNode :a ; path:destinationNode :d ; " + EDGES;
+    List<String> shortest = List.of("0,0,a,p,b", "0,1,b,p,d", "1,0,a,q,c", "1,1,c,p,d");
+    String select = "SELECT ?i ?k ?s ?p ?e { %s }";
+    assertEquals(shortest, rows(select.formatted(search("shortestPath", ends))));
+    List<String> all = rows(select.formatted(search("allPaths", ends)));
+    assertEquals(shortest, all.subList(0, 4));
+    assertEquals(List.of("2,0,a,p,b", "2,1,b,p,c", "2,2,c,p,d"), all.subList(4, all.size()));
+    assertEquals(
+        List.of("0,0,a,p,b", "0,1,b,p,d"),
+        rows(select.formatted(search("shortestPath", ends + " . SERVICE <urn:path> { ?s :p ?e }"))));
+  }
+
+  @Test
+  void anEdgeThatIsWalkedBackwardsKeepsItsStartAndEnd() {
+    String settings = "path:sourceNode :c ; path:destinationNode :a ; " + EDGES;
+    assertEquals(List.of(), rows("SELECT ?s ?e { %s }".formatted(search("shortestPath", settings))));
+    assertEquals(
+        List.of("a,c"),
+        rows(
+            "SELECT ?s ?e { %s }"
+                .formatted(search("shortestPath", settings + " ; path:bidirectional true"))));
+  }
+
+  /** The last of these only labels the ends, which therefore stay open and share their numbers. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{ VALUES ?to { :d } %s }                | 0 1",
+        "{ %s VALUES ?to { :d } }                | 0 1",
+        "{ %s } VALUES ?to { :d }                | 0 1",
+        "{ BIND(IRI('urn:d') AS ?to) %s }        | 0 1",
+        "{ ?to :name ?name OPTIONAL { %s } }     | 0 1",
+        "{ ?to :name ?name { %s FILTER(?e != ?to) } } | 0 1",
+        "{ %s ?to :name 'Dee' }                  | 0 1",
+        "{ %s ?to :name ?name }                  | 2 3"
+      })
+  void anEndIsGivenByWhatChoosesIt(String where, String numbers) {
+    String search = search("shortestPath", "path:sourceNode :a ; path:destinationNode ?to ; " + EDGES);
+    assertEquals(List.of(numbers.split(" ")), rows("SELECT DISTINCT ?i " + where.formatted(search)));
+  }
+
+  @Test
+  void aRecurringSearchTakesNewConstantsAndParameters() {
+    String distance =
+        "SELECT ?n { VALUES ?to { %s } "
+            + search("distance", "path:sourceNode %s ; path:destinationNode ?to ; path:distanceBinding ?n")
+            + " }";
+    for (int round = 0; round < 4; round++) {
+      assertEquals(List.of("2"), rows(distance.formatted(":d", ":a")));
+      assertEquals(List.of("1"), rows(distance.formatted(":c", ":a")));
+      assertEquals(List.of("1"), rows(distance.formatted(":d", ":b")));
+      for (int most = 1; most <= 2; most++) {
+        String query = PREFIXES + distance.formatted(":d", "$from ; path:maxPathLength $most");
+        Client.Reply reply =
+            client.get(
+                "/sparql?format=csv&$from=%3Curn:a%3E&$most="
+                    + Client.encode("\"" + most + "\"^^<http://www.w3.org/2001/XMLSchema#integer>")
+                    + "&query="
+                    + Client.encode(query));
+        assertEquals(most, reply.ok().body().lines().count());
+      }
+    }
+  }
+
+  @Test
+  void anUpdateSearchesWhatItHasJustWritten() {
+    String search =
+        search("distance", "path:sourceNode :a ; path:destinationNode :z ; path:distanceBinding ?n");
+    client
+        .update(
+            PREFIXES + "INSERT DATA { :d :p :z } ; INSERT { :a :far ?n } WHERE { " + search + " }")
+        .ok();
+    assertEquals(List.of("3"), rows("SELECT ?n { :a :far ?n }"));
+  }
+
+  /** Each of twenty stages has two edges. */
+  @Test
+  void tooManyPathsAreAnErrorEvenUnderALimit() {
+    load(
+        "a",
+        IntStream.range(0, 40)
+            .mapToObj(i -> "<urn:n%d> <urn:e%d> <urn:n%d> .\n".formatted(i / 2, i % 2, i / 2 + 1))
+            .collect(Collectors.joining()));
+    String settings =
+        "path:sourceNode :n0 ; path:destinationNode :n20 ; path:maxPathLength -1 ; path:distanceBinding ?n";
+    Client.Reply reply =
+        client.query(PREFIXES + "SELECT * { " + search("shortestPath", settings) + " } LIMIT 1");
+    assertEquals("400 LIMIT_EXCEEDED", reply.problem());
+    assertEquals(List.of("20"), rows("SELECT ?n { " + search("distance", settings) + " }"));
+  }
+
+  /** Both ends have levels that are too large to be read at the first try. */
+  @Test
+  void aSearchBetweenTwoHubsFindsEveryPath() {
+    load(
+        "a",
+        IntStream.range(0, 40_000)
+            .mapToObj(
+                i -> "<urn:x> <urn:p> <urn:m%d> .\n<urn:m%d> <urn:p> <urn:y> .\n".formatted(i, 2 * i))
+            .collect(Collectors.joining()));
+    String search = search("shortestPath", "path:sourceNode :x ; path:destinationNode :y ; " + EDGES);
+    assertEquals(
+        List.of("40000,19999"), rows("SELECT (COUNT(*) AS ?n) (MAX(?i) AS ?m) { " + search + " }"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "cycle    | path:sourceNode :a | path:findPath with",
+        "allPaths | path:sourceNode ?x ; path:destinationNode ?y | that an earlier pattern binds",
+        "allPaths | path:sourceNode :a ; path:maxLength 3 | no setting path:maxLength",
+        "allPaths | path:sourceNode :a, :b | path:sourceNode twice",
+        "allPaths | path:sourceNode :a ; path:maxPathLength 2.5 | a whole number",
+        "allPaths | path:sourceNode :a ; path:maxPathLength ?n | a constant",
+        "allPaths | path:sourceNode :a ; path:minPathLength 9 | which is 8",
+        "allPaths | path:sourceNode :a ; path:bidirectional 'yes' | true or false",
+        "allPaths | path:sourceNode :a ; path:pathIndex 0 | a variable for path:pathIndex",
+        "allPaths | path:sourceNode :a ; path:pathIndex ?i ; path:endNode ?i | a variable of its own",
+        "allPaths | path:sourceNode :a ; path:resultBinding ?edge | RDF-star",
+        "allPaths | path:sourceNode :a ; path:exportBinding ?x | no edge pattern",
+        "allPaths | path:sourceNode :a . ?s :p ?e | needs path:startNode and path:endNode",
+        "allPaths | path:sourceNode :a ; EDGES . ?s :p ?o | binds both ?s and ?e",
+        "allPaths | path:sourceNode :a ; EDGES ; path:exportBinding ?x . ?s :p ?e | exports ?x",
+        "allPaths | path:sourceNode :a ; EDGES . ?s :p ?e FILTER(RAND() < 0.5) | the same each time"
+      })
+  void aMalformedSearchIsRefusedWithItsReason(String kind, String settings, String reason) {
+    assertRefused("SELECT * { " + search(kind, settings.replace("EDGES", EDGES)) + " }", reason);
+  }
+
+  private void assertRefused(String query, String reason) {
+    Client.Reply reply = client.query(PREFIXES + query);
+    assertEquals(400, reply.status(), reply.body());
+    assertTrue(reply.json().get("detail").asText().contains(reason), reply.body());
+  }
+
+  @Test
+  void aLateralSubquerySeesOnlyTheVariablesThatItSelects() {
+    String query = "SELECT ?s ?o { VALUES ?s { :a :b } lateral { SELECT %s { ?s :p ?o } ORDER BY DESC(?o) LIMIT 1 } }";
+    assertEquals(List.of("a,b", "b,d"), rows(query.formatted("?s ?o")));
+    assertEquals(List.of("a,d", "b,d"), rows(query.formatted("?o")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "BIND(1 AS ?o)",
+    "VALUES ?o { 1 }",
+    "{ ?s :q ?x } UNION { BIND(1 AS ?o) }",
+    "SELECT (1 AS ?o) {}",
+    "SELECT * { OPTIONAL { BIND(1 AS ?o) } }"
+  })
+  void aLateralMayNotAssignWhatItIsGiven(String right) {
+    assertRefused("SELECT * { ?s :p ?o LATERAL { " + right + " } }", "assigns ?o");
+  }
+
+  @Test
+  void aLateralMayAssignANameThatItDoesNotSelect() {
+    assertEquals(
+        List.of("c,2"),
+        rows("SELECT ?o ?n { :a :q ?o LATERAL { SELECT ?n { BIND(1 AS ?o) BIND(?o + 1 AS ?n) } } }"));
+  }
+
+  @Test
+  void aTextSearchRunsForEachValueOfItsVariable() {
+    load("a", "<urn:x> <urn:name> \"Dee Dum\" .\n<urn:y> <urn:name> \"Dum\" .");
+    String names = "VALUES ?w { 'dee' 'dun~1' 'none' UNDEF }";
+    String search = "?s text:query (:name ?w 1) .";
+    for (String where : List.of(names + search, search + names, names + "{" + search + "}")) {
+      assertEquals(List.of("dee,d", "dun~1,y"), rows("SELECT ?w ?s { " + where + " }"));
+    }
+    assertEquals(
+        List.of(",", "dee,d", "dun~1,y", "none,"),
+        rows("SELECT ?w ?s { " + names + " OPTIONAL { " + search + " } }"));
+    assertEquals(
+        List.of("d", "x"), rows("SELECT ?s { :d :name ?w . (?s ?score) text:query (:name ?w) }"));
+    assertRefused("SELECT * { " + search + " }", "a variable that another pattern binds");
+  }
+}
