@@ -66,6 +66,8 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [EXISTS](exists-substitution.md) | It runs as a join where that equals substitution, and row by row elsewhere. |
 | [First matches](first-matches.md) | Inside `EXISTS`, joins give each row a few partners at a time, and drop the rows that have matched. |
 | [Counted rows](counted-rows.md) | Equal rows merge, unread branches are counted once for each key, and branches that are read apart are laid side by side. |
+| [Listing paths](listing-paths.md) | `path:search` reads whole levels from the end that has fewer edges, sorts only the steps that can lie on a path, and skips a hub's others. |
+| [LATERAL](lateral.md) | It substitutes as `EXISTS` does. From the stores, a subquery runs for a batch of keys, and its order and limit apply to each. |
 | [Path search](path-search.md) | A path with two known ends is explored from both, with equal effort after a head start. |
 | [Sides and sampled paths](sides.md) | A side that nothing reads is a set of keys, a join keeps to the sides that it sampled, and samples follow paths. |
 | [Shared sub-joins](shared-sub-joins.md) | They are not kept: at five times the data's size they would save 40% at most. |

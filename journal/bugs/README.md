@@ -419,6 +419,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Clients showed refusals with no limit or reason](console-clients-hides-limit-and-reason.md)
 - [The console's only CSV changed values unannounced](console-csv-changes-values.md)
 - [The console failed on a graph whose IRIs hold a no-break space](console-graph-answer-odd-space.md)
+- [Smaller faults of the console](console-smaller-faults.md)
 - [The console hid what became of an update](console-hides-update-outcome.md)
 - [The console's link lacked the key of an update that was just sent](console-link-lacks-newest-key.md)
 - [The console applied an update again after another page had settled it](console-pages-disagree-on-an-update.md)

@@ -409,6 +409,57 @@ final class ViewsTest {
   }
 
   @Test
+  void aViewServesBesideAPathSearchOrALateralButNeverInsideOne() {
+    String counts = "{ SELECT ?d (COUNT(*) AS ?n) { ?r :drug ?d } GROUP BY ?d }";
+    String search =
+        """
+        SERVICE <%1$ssearch> { [] <%1$sfindPath> <%1$sallPaths> ; <%1$ssourceNode> ?d ;
+          <%1$sdestinationNode> :z ; <%1$sdistanceBinding> ?length }"""
+            .formatted("http://www.ontotext.com/path#");
+    String first = "LATERAL { SELECT ?d ?e { ?d :next ?e } ORDER BY ?e LIMIT 1 }";
+    List<String> beside =
+        List.of(
+            "SELECT * { " + counts + search + " }",
+            "SELECT * { " + counts + "{ ?d :next [] " + first + " } }");
+    List<String> inside =
+        List.of(
+            "SELECT ?d (SUM(?length) AS ?n) { ?r :drug ?d " + search + " } GROUP BY ?d",
+            "SELECT ?e (COUNT(*) AS ?n) { ?r :drug ?d " + first + " } GROUP BY ?e",
+            "SELECT * { ?d :next [] LATERAL " + counts + " }");
+    insert(quad(0, "r", "drug", iri("d")));
+    beside.forEach(this::keep);
+    SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
+    List<String> nodes = List.of("d", "e", "f", "z");
+    int withRows = 0;
+    for (int write = 0; write < 40; write++) {
+      Quad quad =
+          quad(
+              random.nextInt(2),
+              nodes.get(random.nextInt(nodes.size())),
+              random.nextInt(3) == 0 ? "drug" : "next",
+              iri(nodes.get(random.nextInt(nodes.size()))));
+      federation.write(storeOf(quad), List.of(quad), random.nextInt(3) > 0, false);
+      for (String text : beside) {
+        ViewedFederation.Answer answer = federation.ask(text);
+        assertTrue(answer.fromView(), text);
+        withRows += answer.rows().isEmpty() ? 0 : 1;
+      }
+      inside.forEach(text -> assertFalse(federation.ask(text).fromView(), text));
+    }
+    assertTrue(withRows > 0);
+  }
+
+  @Test
+  void aViewIsListedWithTheConstantThatItIsFor() {
+    String text = "SELECT (COUNT(*) AS ?n) { ?r :drug ?d MINUS { ?r :next :z } }";
+    insert(quad(0, "r", "drug", iri("d")));
+    federation.ask(text);
+    keep(text);
+    assertEquals(
+        List.of(iri("z").toString()), federation.views.describe().getFirst().get("constants"));
+  }
+
+  @Test
   void viewsStayWithinTheirMemory() {
     federation.close();
     federation =

@@ -1,5 +1,9 @@
 package dev.hindsight.conformance;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -76,6 +80,39 @@ class BiomedTest {
                         options ->
                             DynamicTest.dynamicTest(
                                 answer + " " + options, () -> check(answer, options))));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      value = {
+        "1-shortest-mechanism # shortestPath # doid/DOID:10652 # ?s bm:targets|bm:proteinInteraction|bm:associatedWith ?e",
+        "2-all-up-to-five # allPaths # doid/DOID:10652 # ?s ?p ?e FILTER(?p IN (bm:targets, bm:proteinInteraction, bm:associatedWith))",
+        "5-major-interactions # shortestPath # drugbank/DB00342 # ?p bm:severity 'Major' ; bm:participant ?s, ?e"
+      })
+  void thePathsFromWarfarinAreExact(String name, String kind, String destination, String edge)
+      throws IOException {
+    String query =
+        """
+        PREFIX path: <http://www.ontotext.com/path#> PREFIX bm: <https://example.org/biomed/vocab/>
+        SELECT ?i ?s ?p ?e { SERVICE path:search { <urn:path> path:findPath path:%s ;
+          path:sourceNode <http://identifiers.org/drugbank/DB00682> ;
+          path:destinationNode <http://identifiers.org/%s> ; path:maxPathLength 5 ;
+          path:startNode ?s ; path:propertyBinding ?p ; path:endNode ?e ;
+          path:pathIndex ?i ; path:resultBindingIndex ?k .
+          SERVICE <urn:path> { %s } } } ORDER BY ?k"""
+            .formatted(kind, destination, edge);
+    for (String options : List.of("cache=off", "cache=off&copies=off")) {
+      Map<String, String> paths = new HashMap<>();
+      for (String row : endpoint.query(query, options, Endpoint.TSV).succeeded().text().lines().skip(1).toList()) {
+        String[] cells = row.split("\t");
+        paths.put(cells[0], String.join("\t", paths.getOrDefault(cells[0], cells[1]), cells[2], cells[3]));
+      }
+      assertEquals(
+          Files.readAllLines(data.resolve("cases/paths/" + name + ".tsv")).stream().sorted().toList(),
+          paths.values().stream().sorted().toList(),
+          options);
+    }
   }
 
   private static void check(String answer, String options) throws IOException {

@@ -64,6 +64,7 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final Set<Feature> NOT_IN_ALL =
       Set.of(
           Feature.JOINS,
+          Feature.PATHS,
           Feature.TABLES,
           Feature.NAMED,
           Feature.REASONING,
@@ -118,7 +119,7 @@ public final class FaultsCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "Also use and check these, and fail if one never serves: search, versions, patches,"
-              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, tables, named, reasoning, sources, warmup, rounds and reuse.")
+              + " groups, stars, streams, rollbacks, standby, splits; or all of those; and joins, paths, tables, named, reasoning, sources, warmup, rounds and reuse.")
   private @Nullable List<String> features;
 
   @Option(

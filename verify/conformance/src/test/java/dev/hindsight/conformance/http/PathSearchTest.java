@@ -24,8 +24,11 @@ class PathSearchTest extends OnSmallCluster {
 
   @BeforeEach
   void addDiamond() {
-    load("a", "<urn:a> <urn:p> <urn:b> .\n<urn:a> <urn:q> <urn:c> .\n<urn:b> <urn:p> <urn:c> .");
-    load("b", "<urn:b> <urn:p> <urn:d> .\n<urn:c> <urn:p> <urn:d> .\n<urn:d> <urn:name> \"Dee\" .");
+    String data =
+        """
+        INSERT DATA { GRAPH <urn:store:a> { :a :p :b ; :q :c . :b :p :c }
+          GRAPH <urn:store:b> { :b :p :d . :c :p :d . :d :name "Dee" } }""";
+    client.update(PREFIXES + data).ok();
   }
 
   private List<String> rows(String query) {

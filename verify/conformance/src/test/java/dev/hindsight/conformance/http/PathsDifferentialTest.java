@@ -89,40 +89,6 @@ class PathsDifferentialTest {
     }
   }
 
-  /** A view of the subquery may serve, but the search around it must still follow each write. */
-  @Test
-  void aSearchFromTheRowsOfAViewFollowsItsOwnEdges(@TempDir Path folder) throws Exception {
-    try (SmallCluster cluster = new SmallCluster(folder)) {
-      root = cluster.gateways(List.of("first"), null, 64 << 20).getFirst();
-      String reports =
-          IntStream.range(0, 60_000)
-              .mapToObj(i -> "<urn:r%d> <urn:on> <urn:n%d> ; <urn:a> %d .\n".formatted(i, i % 2, i % 7))
-              .collect(Collectors.joining());
-      root.send("POST", "/load?store=a", "text/turtle", reports).ok();
-      String panel =
-          """
-          SELECT ?s ?n { { SELECT ?s (SUM(?a * ?a) AS ?sum) { ?r :on ?s ; :a ?a } GROUP BY ?s }
-            FILTER(?sum > 0)
-            SERVICE path:search { [] path:findPath path:distance ; path:sourceNode ?s ;
-              path:destinationNode :z ; path:startNode ?x ; path:endNode ?y ;
-              path:distanceBinding ?n . ?x :p0 ?y } }""";
-      int[] writes = {0};
-      SmallCluster.await(
-          () -> {
-            boolean isDirect = writes[0]++ % 2 == 0;
-            root.update(
-                    "INSERT DATA { <urn:n0> <urn:p0> <urn:n1> . <urn:n1> <urn:p0> <urn:z> } ; "
-                        + (isDirect ? "INSERT" : "DELETE")
-                        + " DATA { <urn:n0> <urn:p0> <urn:z> }")
-                .ok();
-            Client.Reply reply = ask(root, panel, "");
-            assertEquals(List.of(isDirect ? "urn:n0,1" : "urn:n0,2", "urn:n1,1"), rows(reply));
-            withRows += reply.header("Hindsight-Served").equals("view") ? 1 : 0;
-            return withRows == 4;
-          });
-    }
-  }
-
   private void compare(Question question, String way, Set<Triple> data) {
     for (Client client : List.of(root, limited)) {
       List<String> expected =

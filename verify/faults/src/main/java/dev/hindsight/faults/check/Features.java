@@ -47,13 +47,8 @@ record Features(History history, Verdict verdict) {
         answers("rankings", Route.VIEW, read -> read.view().shape() == Shape.RANKING);
       }
       case JOINS -> Web.SHAPES.forEach(this::joins);
-      case REASONING -> {
-        for (Shape shape : Ontology.SHAPES) {
-          for (Route route : List.of(Route.COPY, Route.STORES)) {
-            answers("answers of " + shape, route, read -> read.view().shape() == shape);
-          }
-        }
-      }
+      case REASONING -> Ontology.SHAPES.forEach(this::answersByBothRoutes);
+      case PATHS -> Web.PATH_SHAPES.forEach(this::answersByBothRoutes);
       case NAMED -> named();
       case PATCHES -> writes("patches", LEAST_REQUESTS, change -> change instanceof Change.Patch);
       case ROLLBACKS ->
@@ -145,10 +140,14 @@ record Features(History history, Verdict verdict) {
     }
   }
 
-  private void joins(Shape shape) {
+  private void answersByBothRoutes(Shape shape) {
     for (Route route : List.of(Route.COPY, Route.STORES)) {
       answers("answers of " + shape, route, read -> read.view().shape() == shape);
     }
+  }
+
+  private void joins(Shape shape) {
+    answersByBothRoutes(shape);
     Setting setting = history.setting();
     // Some shortcuts need a whole copy, and an earlier release has none.
     if (setting.features().contains(Feature.UPGRADE)) {

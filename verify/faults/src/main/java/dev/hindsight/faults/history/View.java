@@ -70,6 +70,12 @@ public record View(Shape shape, long key, int hidden) {
     MEMBERS,
     /** A topic's entries, by the inverse of a superproperty. */
     CONCERNED,
+
+    /** The edges of the shortest paths from a field, by a topic and an entry, to some sources. */
+    CONNECTIONS,
+
+    /** The same as a first page for each topic of a field, by LATERAL. */
+    FIRST_USES,
     /** The names on the roll: so many rows from one shard that a gateway's notes go to a file. */
     ROLL,
     /** A predicate that nobody writes, so that no store is asked. */

@@ -18,7 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * Asks for searches, grouped and ranked aggregates, stars, many-to-many joins, and past versions.
+ * Asks for searches, grouped and ranked aggregates, stars, many-to-many joins, paths, and past versions.
  */
 final class FeatureQueries {
   /** With a request's deadline, that stays within the minute for which a version is kept. */
@@ -27,8 +27,8 @@ final class FeatureQueries {
   /** A gateway proves a star after about ten reads. */
   private static final double STAR_READS_PER_SECOND = 4;
 
-  /** Enough for each shape to be answered by each route within a minute. */
-  private static final double JOIN_READS_PER_SECOND = 8;
+  /** For each shape: enough for it to be answered by each route within a minute. */
+  private static final double WEB_READS_PER_SECOND = 2;
 
   /** Several for each change of the schema, so that a kept one is used too. */
   private static final double REASONING_READS_PER_SECOND = 8;
@@ -85,13 +85,20 @@ final class FeatureQueries {
       }
     }
     if (features.contains(Feature.JOINS)) {
-      streams.reads(
-          JOIN_READS_PER_SECOND,
-          random -> withAnyRights(Web.view(random), Questions.everyMode(random), random));
-      if (features.contains(Feature.VERSIONS)) {
-        streams.reads(
-            JOIN_READS_PER_SECOND / 4, random -> () -> askOfThePast(Web.view(random), random));
-      }
+      askOfTheWeb(Web.SHAPES, streams, features);
+    }
+    if (features.contains(Feature.PATHS)) {
+      askOfTheWeb(Web.PATH_SHAPES, streams, features);
+    }
+  }
+
+  private void askOfTheWeb(List<Shape> shapes, Streams streams, Set<Feature> features) {
+    double rate = WEB_READS_PER_SECOND * shapes.size();
+    streams.reads(
+        rate,
+        random -> withAnyRights(Web.view(shapes, random), Questions.everyMode(random), random));
+    if (features.contains(Feature.VERSIONS)) {
+      streams.reads(rate / 4, random -> () -> askOfThePast(Web.view(shapes, random), random));
     }
   }
 

@@ -120,7 +120,7 @@ public final class Workload implements AutoCloseable {
             new Change.Setup(), new Change.LoadFixtures(), new Change.Load(fresh(FIRST_ENTRIES)))) {
       recorder.prepare(change);
     }
-    if (setting.features().contains(Feature.JOINS)) {
+    if (setting.features().contains(Feature.JOINS) || setting.features().contains(Feature.PATHS)) {
       recorder.prepare(new Change.LoadWeb());
     }
     storesFound = gateways.stores(0);

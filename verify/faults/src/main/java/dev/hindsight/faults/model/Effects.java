@@ -142,6 +142,7 @@ public final class Effects {
           MEMBERS,
           CONCERNED,
           FED,
+          CONNECTIONS,
           RANKING ->
           Digest.ofRow(row);
       case COUNT,
@@ -165,7 +166,7 @@ public final class Effects {
             ? Digest.ofRow(row)
             : group(cells.get(0), entries, Long.parseLong(cells.get(2)));
       }
-      case CHAIN, FIRST_PAGE -> {
+      case CHAIN, FIRST_PAGE, FIRST_USES -> {
         int comma = row.lastIndexOf(',');
         long count = Long.parseLong(row.substring(comma + 1));
         yield count == 0 ? Digest.ofRow(row) : Digest.ofRow(row.substring(0, comma)).times(count);

@@ -111,6 +111,8 @@ public final class Requests {
       case TRIANGLES -> expand(Web.triangles(key));
       case FED -> expand(Web.fed(key));
       case FIRST_PAGE -> expand(Web.firstPage(key));
+      case CONNECTIONS -> expand(Web.connections(key));
+      case FIRST_USES -> expand(Web.firstUses(key));
       case GRAPH -> expand("SELECT ?s ?p ?o {GRAPH <~graph/%d> {?s ?p ?o}}".formatted(key));
       case MEMBERS -> expand(Ontology.members(key));
       case CONCERNED -> expand(Ontology.concerned(key));

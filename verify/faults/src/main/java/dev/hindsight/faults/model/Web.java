@@ -1,5 +1,6 @@
 package dev.hindsight.faults.model;
 
+import java.util.stream.Collectors;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
@@ -39,6 +40,9 @@ public final class Web {
 
   public static final List<Shape> SHAPES = SHORTCUTS.keySet().stream().sorted().toList();
 
+  /** The shapes of the feature {@code paths}. */
+  public static final List<Shape> PATH_SHAPES = List.of(Shape.CONNECTIONS, Shape.FIRST_USES);
+
   /** The place of the store that holds it. */
   static final int HOME = 0;
 
@@ -55,6 +59,11 @@ public final class Web {
 
   /** The rows of the shortest page. A longer one has half as many more for each step of its key. */
   private static final int PAGE_ROWS = 10;
+
+  /** Paths lead to the sources with numbers below this. */
+  private static final int SOUGHT_SOURCES = 4;
+
+  private static final int USES_OF_EACH_TOPIC = 3;
 
   /** A source and a topic that uses it. */
   private record Use(int source, int topic) {
@@ -90,7 +99,34 @@ public final class Web {
   private Web() {}
 
   public static View view(SplittableRandom random) {
-    return new View(SHAPES.get(random.nextInt(SHAPES.size())), random.nextInt(FIELDS));
+    return view(SHAPES, random);
+  }
+
+  public static View view(List<Shape> shapes, SplittableRandom random) {
+    return new View(shapes.get(random.nextInt(shapes.size())), random.nextInt(FIELDS));
+  }
+
+  static String connections(long field) {
+    return """
+    PREFIX path: <http://www.ontotext.com/path#>
+    SELECT ?to ?step ?start ?end {VALUES ?to {%s} SERVICE path:search {
+      <urn:path> path:findPath path:shortestPath; path:sourceNode <~field/%d>;
+        path:destinationNode ?to; path:startNode ?start; path:endNode ?end;
+        path:resultBindingIndex ?step.
+      SERVICE <urn:path> {?start <~spans>|^<~about>|<~cites> ?end}}}"""
+        .formatted(
+            IntStream.range(0, SOUGHT_SOURCES)
+                .mapToObj("<~source/%d>"::formatted)
+                .collect(Collectors.joining(" ")),
+            field);
+  }
+
+  static String firstUses(long field) {
+    return """
+    SELECT ?s ?t ?n {<~field/%d> <~spans> ?t LATERAL {
+      SELECT ?s ?t (COUNT(*) AS ?n) {?t <~uses> ?s. ?e <~about> ?t}
+      GROUP BY ?s ?t ORDER BY ?s LIMIT %d}}"""
+        .formatted(field, USES_OF_EACH_TOPIC);
   }
 
   static String chain(long field) {
@@ -171,6 +207,21 @@ public final class Web {
       }
     }
     int field = fieldOf(topic);
+    View firstUses = new View(Shape.FIRST_USES, field, hidden);
+    USES.stream()
+        .filter(use -> use.topic == topic)
+        .limit(USES_OF_EACH_TOPIC)
+        .forEach(use -> effects.accept(firstUses, Digest.ofRow(use.row())));
+    if (cites && source < SOUGHT_SOURCES) {
+      List<String> path =
+          List.of("field/" + field, "topic/" + topic, "entry/" + entry, "source/" + source);
+      for (int step = 0; step + 1 < path.size(); step++) {
+        effects.accept(
+            new View(Shape.CONNECTIONS, field, hidden),
+            Digest.ofRow(
+                "%s,%d,%s,%s".formatted(path.getLast(), step, path.get(step), path.get(step + 1))));
+      }
+    }
     if (topic % FED_STEP == 0) {
       effects.accept(new View(Shape.FED, field, hidden), Digest.ofRow("entry/" + entry));
     }
