@@ -451,7 +451,7 @@ final class ViewsTest {
 
   @Test
   void aViewIsListedWithTheConstantThatItIsFor() {
-    String text = "SELECT (COUNT(*) AS ?n) { ?r :drug ?d MINUS { ?r :next :z } }";
+    String text = "SELECT (COUNT(*) AS ?n) { ?r :drug ?d OPTIONAL { ?r :next ?e FILTER(?e != :z) } }";
     insert(quad(0, "r", "drug", iri("d")));
     federation.ask(text);
     keep(text);
