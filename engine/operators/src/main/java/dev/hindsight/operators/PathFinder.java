@@ -1,6 +1,7 @@
 package dev.hindsight.operators;
 
 import dev.hindsight.algebra.PathQuery;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -93,19 +94,60 @@ final class PathFinder {
     } else if (query.kind() == PathQuery.Kind.ALL) {
       listBetween(query.minLength(), query.maxLength(), found);
     } else {
-      for (long length = Math.max(distance(), query.minLength());
-          length < UNREACHED
-              && length <= query.maxLength()
-              && found.isEmpty()
-              && !isLongerThanAny(length);
-          length++) {
-        listBetween((int) length, (int) length, found);
-      }
+      listShortest(found);
     }
     return found;
   }
 
-  private boolean isLongerThanAny(long length) {
+  private void listShortest(FoundPaths found) {
+    int distance = distance();
+    if (distance == UNREACHED) {
+      return;
+    }
+    if (distance >= query.minLength()) {
+      BookedInts useful = memory.list();
+      addStepsToMeeting(forward, backward, useful);
+      addStepsToMeeting(backward, forward, useful);
+      PathSteps steps = new PathSteps(edges, query.labels().size(), useful, _ -> 0, memory);
+      found.addFrom(source, steps, distance, distance, _ -> true);
+      return;
+    }
+    for (int length = query.minLength();
+        length <= query.maxLength() && found.isEmpty() && !isLongerThanAny(length);
+        length++) {
+      listBetween(length, length, found);
+    }
+  }
+
+  /** Adds those on the shortest ways from an end to where the two searches have just met. */
+  private void addStepsToMeeting(SearchLevels own, SearchLevels other, BookedInts useful) {
+    BitSet leadsThere = new BitSet();
+    for (int at = own.reached.size() - 1; at >= own.expanded(); at--) {
+      if (other.distance(own.reached.get(at)) >= 0) {
+        leadsThere.set(own.reached.get(at));
+      }
+    }
+    for (int at = own.expanded() - 1; at >= 0; at--) {
+      int node = own.reached.get(at);
+      for (SearchedEdges.Lists lists : own.lists) {
+        for (int edge = lists.last(node); edge != 0; edge = lists.previous(edge)) {
+          int far = lists.far(edge);
+          if (leadsThere.get(far) && own.distance(far) == own.distance(node) + 1) {
+            leadsThere.set(node);
+            useful.add(sign(own, lists) * edge);
+          }
+          edges.run.spend(1);
+        }
+      }
+    }
+  }
+
+  /** Turns the edges of some lists into the steps that a search from one end takes over them. */
+  private int sign(SearchLevels levels, SearchedEdges.Lists lists) {
+    return (levels == forward) == (lists == edges.outgoing) ? 1 : -1;
+  }
+
+  private boolean isLongerThanAny(int length) {
     return (forward.isExhausted() && length >= forward.reached.size())
         || (backward.isExhausted() && length >= backward.reached.size());
   }
@@ -241,7 +283,7 @@ final class PathFinder {
   private void forEachStep(IntConsumer action) {
     for (SearchLevels levels : List.of(forward, backward)) {
       for (SearchedEdges.Lists lists : levels.lists) {
-        int sign = (levels == forward) == (lists == edges.outgoing) ? 1 : -1;
+        int sign = sign(levels, lists);
         for (int at = 0; at < levels.expanded(); at++) {
           for (int edge = lists.last(levels.reached.get(at));
               edge != 0;

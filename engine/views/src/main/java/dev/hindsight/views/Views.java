@@ -363,9 +363,7 @@ public final class Views implements QueryRunner, MemoryAccount.Cache {
     weigh();
   }
 
-  /**
-   * Each view, why it is kept, and what it costs and saves, ready for JSON.
-   */
+  /** Each view, why it is kept, and what it costs and saves, ready for JSON. */
   public List<Map<String, Object>> describe() {
     return held().stream()
         .map(each -> ViewReports.of(each.shape, each.view))

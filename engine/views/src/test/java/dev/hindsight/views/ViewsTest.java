@@ -451,12 +451,19 @@ final class ViewsTest {
 
   @Test
   void aViewIsListedWithTheConstantThatItIsFor() {
-    String text = "SELECT (COUNT(*) AS ?n) { ?r :drug ?d OPTIONAL { ?r :next ?e FILTER(?e != :z) } }";
+    String text =
+        "SELECT (COUNT(*) AS ?n) { ?r :drug ?d OPTIONAL { ?r :next ?e FILTER(?e != :z) } }";
     insert(quad(0, "r", "drug", iri("d")));
-    federation.ask(text);
-    keep(text);
+    for (int round = 0; round < 3; round++) {
+      federation.ask(text.replace(":z", ":y"));
+      federation.ask(text);
+    }
     assertEquals(
-        List.of(iri("z").toString()), federation.views.describe().getFirst().get("constants"));
+        List.of("[" + iri("y") + "]", "[" + iri("z") + "]"),
+        federation.views.describe().stream()
+            .map(view -> String.valueOf(view.get("constants")))
+            .sorted()
+            .toList());
   }
 
   @Test
@@ -645,6 +652,8 @@ final class ViewsTest {
     assertTrue(as(client, () -> federation.views.awaitOthers(query(COUNT))).join());
 
     assertEquals(rowOf(Term.integer(1)), kept(COUNT));
+    // A fiber wakes its waiters within its last step, and is charged only once that is over.
+    federation.stores.loops().forEach(loop -> loop.submit(() -> {}).syncUninterruptibly());
     assertTrue(
         (double) client.usedNanos() / 1e9
             >= federation.views.metrics().get(FILL_SECONDS).doubleValue());

@@ -1,9 +1,5 @@
 package dev.hindsight.conformance;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -13,7 +9,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -23,6 +21,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The known answers of a real drug graph in 14 stores, with and without history. */
 class BiomedTest {
@@ -104,12 +104,23 @@ class BiomedTest {
             .formatted(kind, destination, edge);
     for (String options : List.of("cache=off", "cache=off&copies=off")) {
       Map<String, String> paths = new HashMap<>();
-      for (String row : endpoint.query(query, options, Endpoint.TSV).succeeded().text().lines().skip(1).toList()) {
+      for (String row :
+          endpoint
+              .query(query, options, Endpoint.TSV)
+              .succeeded()
+              .text()
+              .lines()
+              .skip(1)
+              .toList()) {
         String[] cells = row.split("\t");
-        paths.put(cells[0], String.join("\t", paths.getOrDefault(cells[0], cells[1]), cells[2], cells[3]));
+        paths.put(
+            cells[0],
+            String.join("\t", paths.getOrDefault(cells[0], cells[1]), cells[2], cells[3]));
       }
       assertEquals(
-          Files.readAllLines(data.resolve("cases/paths/" + name + ".tsv")).stream().sorted().toList(),
+          Files.readAllLines(data.resolve("cases/paths/" + name + ".tsv")).stream()
+              .sorted()
+              .toList(),
           paths.values().stream().sorted().toList(),
           options);
     }

@@ -45,8 +45,8 @@ public final class Policies {
   }
 
   /**
-   * The rules to check a request's head by. This gateway may have missed a change, so for another site's page or
-   * an unknown host it first asks the ledger.
+   * The rules to check a request's head by. This gateway may have missed a change, so for another
+   * site's page or an unknown host it first asks the ledger.
    */
   public Rules forHeadOf(Exchange exchange) {
     Rules rules = latest();

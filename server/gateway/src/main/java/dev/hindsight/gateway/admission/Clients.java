@@ -1,9 +1,9 @@
 package dev.hindsight.gateway.admission;
 
-import dev.hindsight.core.Release;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.hindsight.core.Release;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.core.Refusal;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.SnapshotReuse;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Caller;

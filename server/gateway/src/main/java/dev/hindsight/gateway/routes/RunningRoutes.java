@@ -3,7 +3,6 @@ package dev.hindsight.gateway.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Clients;

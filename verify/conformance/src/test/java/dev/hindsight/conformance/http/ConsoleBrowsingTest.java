@@ -127,7 +127,8 @@ class ConsoleBrowsingTest extends InBrowser {
     browser.awaitText("#connect .bar", "2 shortest paths");
     String throughMarkup = "VKORC1 ← binds ← " + MARKUP + " ← inhibits ← Acetylsalicylic acid";
     assertEquals(
-        List.of(throughMarkup, "VKORC1 ← targets ← Warfarin ← interacts with ← Acetylsalicylic acid"),
+        List.of(
+            throughMarkup, "VKORC1 ← targets ← Warfarin ← interacts with ← Acetylsalicylic acid"),
         browser.texts(".paths li"));
     assertEquals(4, browser.texts(".diagram .node").size());
     assertEquals(4, browser.texts(".diagram .edge").size());

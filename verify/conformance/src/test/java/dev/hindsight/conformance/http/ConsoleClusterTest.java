@@ -284,7 +284,8 @@ class ConsoleClusterTest extends InBrowser {
   void aClientIsShownWithItsLimitAndWhyItWasRefused() {
     Client guarded = cluster.gateway("root-token", List.of(), List.of());
     Client root = guarded.token("root-token");
-    String order = "{\"name\": \"capped\", \"read\": [\"*\"], \"maxCores\": 0.01, \"maxTimeout\": \"45s\"}";
+    String order =
+        "{\"name\": \"capped\", \"read\": [\"*\"], \"maxCores\": 0.01, \"maxTimeout\": \"45s\"}";
     Client capped = guarded.token(root.issue(order));
     load("a", numbered(3000));
     Client.Reply reply;

@@ -26,7 +26,8 @@ class ConsoleResultsTest extends InBrowser {
   void anAxisOfTinyValuesKeepsItsDecimalPoint() {
     submit("Run", "SELECT ?k ?n { VALUES (?k ?n) { ('a' 1.5e-9) ('b' 2.4e-9) } }", "2 rows");
     browser.click("Line");
-    assertEquals(List.of("0", "5e-10", "1e-9", "1.5e-9", "2e-9", "2.5e-9"), browser.texts(".level"));
+    assertEquals(
+        List.of("0", "5e-10", "1e-9", "1.5e-9", "2e-9", "2.5e-9"), browser.texts(".level"));
   }
 
   @Test

@@ -51,13 +51,15 @@ class PathSearchTest extends OnSmallCluster {
     assertEquals(List.of("2,0,a,p,b", "2,1,b,p,c", "2,2,c,p,d"), all.subList(4, all.size()));
     assertEquals(
         List.of("0,0,a,p,b", "0,1,b,p,d"),
-        rows(select.formatted(search("shortestPath", ends + " . SERVICE <urn:path> { ?s :p ?e }"))));
+        rows(
+            select.formatted(search("shortestPath", ends + " . SERVICE <urn:path> { ?s :p ?e }"))));
   }
 
   @Test
   void anEdgeThatIsWalkedBackwardsKeepsItsStartAndEnd() {
     String settings = "path:sourceNode :c ; path:destinationNode :a ; " + EDGES;
-    assertEquals(List.of(), rows("SELECT ?s ?e { %s }".formatted(search("shortestPath", settings))));
+    assertEquals(
+        List.of(), rows("SELECT ?s ?e { %s }".formatted(search("shortestPath", settings))));
     assertEquals(
         List.of("a,c"),
         rows(
@@ -80,15 +82,19 @@ class PathSearchTest extends OnSmallCluster {
         "{ %s ?to :name ?name }                  | 2 3"
       })
   void anEndIsGivenByWhatChoosesIt(String where, String numbers) {
-    String search = search("shortestPath", "path:sourceNode :a ; path:destinationNode ?to ; " + EDGES);
-    assertEquals(List.of(numbers.split(" ")), rows("SELECT DISTINCT ?i " + where.formatted(search)));
+    String search =
+        search("shortestPath", "path:sourceNode :a ; path:destinationNode ?to ; " + EDGES);
+    assertEquals(
+        List.of(numbers.split(" ")), rows("SELECT DISTINCT ?i " + where.formatted(search)));
   }
 
   @Test
   void aRecurringSearchTakesNewConstantsAndParameters() {
     String distance =
         "SELECT ?n { VALUES ?to { %s } "
-            + search("distance", "path:sourceNode %s ; path:destinationNode ?to ; path:distanceBinding ?n")
+            + search(
+                "distance",
+                "path:sourceNode %s ; path:destinationNode ?to ; path:distanceBinding ?n")
             + " }";
     for (int round = 0; round < 4; round++) {
       assertEquals(List.of("2"), rows(distance.formatted(":d", ":a")));
@@ -110,7 +116,8 @@ class PathSearchTest extends OnSmallCluster {
   @Test
   void anUpdateSearchesWhatItHasJustWritten() {
     String search =
-        search("distance", "path:sourceNode :a ; path:destinationNode :z ; path:distanceBinding ?n");
+        search(
+            "distance", "path:sourceNode :a ; path:destinationNode :z ; path:distanceBinding ?n");
     client
         .update(
             PREFIXES + "INSERT DATA { :d :p :z } ; INSERT { :a :far ?n } WHERE { " + search + " }")
@@ -141,9 +148,12 @@ class PathSearchTest extends OnSmallCluster {
         "a",
         IntStream.range(0, 40_000)
             .mapToObj(
-                i -> "<urn:x> <urn:p> <urn:m%d> .\n<urn:m%d> <urn:p> <urn:y> .\n".formatted(i, 2 * i))
+                i ->
+                    "<urn:x> <urn:p> <urn:m%d> .\n<urn:m%d> <urn:p> <urn:y> .\n"
+                        .formatted(i, 2 * i))
             .collect(Collectors.joining()));
-    String search = search("shortestPath", "path:sourceNode :x ; path:destinationNode :y ; " + EDGES);
+    String search =
+        search("shortestPath", "path:sourceNode :x ; path:destinationNode :y ; " + EDGES);
     assertEquals(
         List.of("40000,19999"), rows("SELECT (COUNT(*) AS ?n) (MAX(?i) AS ?m) { " + search + " }"));
   }
@@ -181,7 +191,8 @@ class PathSearchTest extends OnSmallCluster {
 
   @Test
   void aLateralSubquerySeesOnlyTheVariablesThatItSelects() {
-    String query = "SELECT ?s ?o { VALUES ?s { :a :b } lateral { SELECT %s { ?s :p ?o } ORDER BY DESC(?o) LIMIT 1 } }";
+    String query =
+        "SELECT ?s ?o { VALUES ?s { :a :b } lateral { SELECT %s { ?s :p ?o } ORDER BY DESC(?o) LIMIT 1 } }";
     assertEquals(List.of("a,b", "b,d"), rows(query.formatted("?s ?o")));
     assertEquals(List.of("a,d", "b,d"), rows(query.formatted("?o")));
   }
@@ -202,7 +213,8 @@ class PathSearchTest extends OnSmallCluster {
   void aLateralMayAssignANameThatItDoesNotSelect() {
     assertEquals(
         List.of("c,2"),
-        rows("SELECT ?o ?n { :a :q ?o LATERAL { SELECT ?n { BIND(1 AS ?o) BIND(?o + 1 AS ?n) } } }"));
+        rows(
+            "SELECT ?o ?n { :a :q ?o LATERAL { SELECT ?n { BIND(1 AS ?o) BIND(?o + 1 AS ?n) } } }"));
   }
 
   @Test

@@ -129,7 +129,9 @@ class PathsDifferentialTest {
   private String delete(String store) {
     Term subject = node();
     List<Triple> removed =
-        triples.stream().filter(it -> it.store.equals(store) && it.subject.equals(subject)).toList();
+        triples.stream()
+            .filter(it -> it.store.equals(store) && it.subject.equals(subject))
+            .toList();
     removed.forEach(triples::remove);
     return write("DELETE", store, removed);
   }
@@ -189,7 +191,8 @@ class PathsDifferentialTest {
     List<String> rows = new ArrayList<>();
     for (int index = 0; index < paths.size(); index++) {
       PlainPaths.Path path = paths.get(index);
-      String ends = path.source().text() + "," + path.destination().text() + "," + path.steps().size();
+      String ends =
+          path.source().text() + "," + path.destination().text() + "," + path.steps().size();
       if (kind == PathQuery.Kind.DISTANCE) {
         rows.add(ends + ",,,,,");
         continue;

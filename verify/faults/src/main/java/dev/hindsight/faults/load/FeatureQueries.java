@@ -18,7 +18,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
- * Asks for searches, grouped and ranked aggregates, stars, many-to-many joins, paths, and past versions.
+ * Asks for searches, grouped and ranked aggregates, stars, many-to-many joins, paths, and past
+ * versions.
  */
 final class FeatureQueries {
   /** With a request's deadline, that stays within the minute for which a version is kept. */

@@ -1,6 +1,5 @@
 package dev.hindsight.faults.model;
 
-import java.util.stream.Collectors;
 import dev.hindsight.faults.history.Digest;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
