@@ -1,5 +1,6 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.core.Release;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -113,10 +114,16 @@ final class BorrowedSegments implements AutoCloseable {
           return calls.begin(
               SegmentService.readRequest(origin.loan, origin.segment, deletedRows, offset, length));
         };
+    RemoteSegments.UsageFetcher usage =
+        network.level() < Release.THIRD_LEVEL
+            ? null
+            : (predicates, offset) ->
+                calls.begin(
+                    SegmentService.usageRequest(origin.loan, origin.segment, predicates, offset));
     Part part =
         new Part(
             origin.store,
-            remote.open(origin.outline, wanted, fetcher),
+            remote.open(origin.outline, wanted, fetcher, usage),
             origin.outline.subtracted());
     origins.put(part, origin);
     return part;

@@ -51,6 +51,9 @@ final class CopyMaintenance implements AutoCloseable {
   /** A copy that was begun amid its first loads is rebuilt unless they added next to nothing. */
   private static final int BYTES_PER_BYTE_ADDED_TO_DRAFT = 64;
 
+  /** A smaller part of a store is built before the other holders would be ready to help. */
+  private static final long LEAST_SHARED_PART_BYTES = 1 << 20;
+
   private static final long CATCH_UP_MILLIS = 2_000;
 
   private static final int MOST_HANDOVERS = 100;
@@ -425,7 +428,8 @@ final class CopyMaintenance implements AutoCloseable {
     long mostWornBytes =
         worn == null ? Long.MAX_VALUE : requireNonNull(worn.copy().tables()).wornBytes() / 2;
     PeerCopies peers = new PeerCopies(network, copyLender, kept.copy(), mostWornBytes);
-    boolean shares = isLarge(catalog) && catalog.level() >= Release.THIRD_LEVEL;
+    boolean isLong = profile.isPart() ? expectedBytes >= LEAST_SHARED_PART_BYTES : isLarge(catalog);
+    boolean shares = isLong && catalog.level() >= Release.THIRD_LEVEL;
     Founding founding =
         () ->
             kept.builder().build(peers, share.holders(), expectedBytes, urgent && !isDraft, shares);

@@ -36,6 +36,9 @@ public final class SegmentService implements AutoCloseable {
   private static final int LEND_LOAD = 4;
   private static final int RENEW = 5;
 
+  /** From level 3. */
+  private static final int USED_TERMS = 7;
+
   /** A loan pins segments that merges have replaced, so it ends soon after its gateway does. */
   static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(45);
 
@@ -102,6 +105,12 @@ public final class SegmentService implements AutoCloseable {
         .toBytes();
   }
 
+  /** Asks which terms of a lent segment some of its predicates use. */
+  static byte[] usageRequest(long loan, int segment, int[] predicates, int offset) {
+    Encoder out = new Encoder().number(USED_TERMS).fixed(loan).number(segment);
+    return out.ints(predicates).number(offset).toBytes();
+  }
+
   /** Asks for a shard's files of a load. */
   static byte[] request(ShardBatch part) {
     return new Encoder()
@@ -116,6 +125,9 @@ public final class SegmentService implements AutoCloseable {
     switch (in.natural()) {
       case READ -> {
         return renew(in.fixed()).read(in.natural(), in.bool(), in.number(), in.natural());
+      }
+      case USED_TERMS -> {
+        return renew(in.fixed()).readUsedTerms(in.natural(), in.ints(), in.natural());
       }
       case LEND_SHARD -> {
         requireRoom();

@@ -42,8 +42,8 @@ final class BulkInsert implements SharedTasks.Work {
   private static final int SLICES_PER_THREAD = 16;
   private static final int LEAST_CHUNKS_PER_SLICE = 4;
 
-  /** A helper's result must fit in a message, and losing it must cost little. */
-  private static final int MOST_CHUNKS_PER_SHARED_SLICE = 8;
+  /** What is fetched ahead must fit in a cache, and a helper's result in a message. */
+  private static final int MOST_CHUNKS_PER_SLICE = 8;
 
   private static final int SAMPLES_PER_SLICE = 4;
 
@@ -122,9 +122,7 @@ final class BulkInsert implements SharedTasks.Work {
           Math.clamp(
               rows / SLICES_PER_THREAD / workers.expectedThreads(),
               (long) LEAST_CHUNKS_PER_SLICE * tables.chunkRows,
-              workers.helpers().isEmpty()
-                  ? Long.MAX_VALUE
-                  : (long) MOST_CHUNKS_PER_SHARED_SLICE * tables.chunkRows);
+              (long) MOST_CHUNKS_PER_SLICE * tables.chunkRows);
       workers.forWaiting().forEach(jobs.size(), job -> cut(jobs.get(job), sliceRows));
     }
     for (Job job : jobs) {

@@ -1,7 +1,8 @@
 package dev.hindsight.compact;
 
+import dev.hindsight.storage.QuadSource;
 import dev.hindsight.compact.memory.Allocator;
-import dev.hindsight.compact.memory.ReadAhead;
+import dev.hindsight.compact.memory.HeadStart;
 import dev.hindsight.compact.table.ChunkWriter;
 import dev.hindsight.compact.table.Pairs;
 import dev.hindsight.compact.table.Rows;
@@ -19,15 +20,10 @@ import java.util.function.IntFunction;
 
 /** Renumbers and merges the rows that some parts have for a slice of one table. For any thread. */
 final class SliceMerge {
-  /** A slice's readers share this, within the next two bounds. */
-  private static final int BATCH_ROWS_IN_ALL = 1 << 17;
+  /** A reader's rows at hand. So few stay in the cache from their reading to their packing. */
+  private static final int BATCH_ROWS = 1 << 10;
 
-  private static final int LEAST_BATCH_ROWS = 1 << 10;
-  private static final int MOST_BATCH_ROWS = 1 << 14;
-  private static final int MERGED_ROWS = 1 << 10;
-
-  /** A reader that has won so often in a row is likely to go on, and is asked for how long. */
-  private static final int STREAK_ROWS = 8;
+  private static final int BATCHES_PER_CHECK = 16;
 
   /** One part's rows of a predicate, which has this ordinal there. */
   record Share(int part, int ordinal, long rows) {}
@@ -77,135 +73,156 @@ final class SliceMerge {
   }
 
   /**
-   * @param subjects takes the rows that these add to the table of graphs, some at a time
+   * @param subjects takes the rows that these add to the table of graphs, some at a time, and
+   *     keeps none of them
    */
   void run(Slice slice, Consumer<Rows> subjects, Sink sink) {
-    List<Reader> readers = new ArrayList<>();
-    try {
-      slice.shares.forEach(share -> readers.add(new Reader(slice, share, subjects)));
-      Reader[] filled = readers.stream().filter(Reader::fill).toArray(Reader[]::new);
-      if (filled.length > 0) {
-        merge(filled, sink);
-      }
-    } finally {
-      readers.forEach(reader -> reader.rows.close());
+    List<Reader> readers = new ArrayList<>(HeadStart.openAll(slice.shares, share -> new Reader(slice, share)));
+    Columns columns = new Columns(subjects);
+    readers.removeIf(reader -> !reader.fill(columns));
+    RunMerge runs = new RunMerge();
+    while (!readers.isEmpty()) {
+      mergeSome(readers, runs, sink);
+      readers.removeIf(reader -> !reader.fill(columns));
     }
+    columns.passSubjectsOn();
   }
 
-  private static void merge(Reader[] readers, Sink sink) {
-    long[] firsts = new long[readers.length];
-    for (int at = 0; at < readers.length; at++) {
-      firsts[at] = readers[at].pairs[0];
+  /** Passes on the rows up to the least of the readers' last. No row to come is below those. */
+  private static void mergeSome(List<Reader> readers, RunMerge runs, Sink sink) {
+    Reader first = readers.getFirst();
+    for (Reader reader : readers) {
+      first = reader.lastPair() < first.lastPair() ? reader : first;
     }
-    Tournament heads = new Tournament(firsts);
-    long[] pairs = new long[MERGED_ROWS];
-    int[] sources = new int[MERGED_ROWS];
-    while (heads.least() != Tournament.OUT) {
-      int count = interleave(readers, heads, pairs, sources);
-      sink.accept(pairs, sources, 0, count);
-      if (count < MERGED_ROWS && heads.least() != Tournament.OUT) {
-        Reader leader = readers[heads.winner()];
-        int end = leader.endBy(heads.second());
-        sink.accept(leader.pairs, leader.sources, leader.at, end);
-        heads.replace(leader.moveTo(end));
+    runs.clear();
+    for (Reader reader : readers) {
+      if (reader != first && reader.pairs[reader.at] <= first.lastPair()) {
+        int end = reader.endBy(first.lastPair());
+        runs.add(reader.pairs, reader.sources, reader.at, end);
+        reader.at = end;
       }
     }
-  }
-
-  /** Takes rows one by one, until the arrays are full or a reader has a streak, and counts them. */
-  private static int interleave(Reader[] readers, Tournament heads, long[] pairs, int[] sources) {
-    int count = 0;
-    for (int streak = 0; count < pairs.length && streak < STREAK_ROWS; count++) {
-      long pair = heads.least();
-      if (pair == Tournament.OUT) {
-        break;
-      }
-      int winner = heads.winner();
-      Reader least = readers[winner];
-      pairs[count] = pair;
-      sources[count] = least.sources[least.at];
-      heads.replace(least.moveTo(least.at + 1));
-      streak = (streak + 1) & (((winner ^ heads.winner()) - 1) >> 31);
+    if (runs.size == 0) {
+      sink.accept(first.pairs, first.sources, first.at, first.end);
+    } else {
+      runs.add(first.pairs, first.sources, first.at, first.end);
+      runs.merge();
+      sink.accept(runs.pairs, runs.sources, 0, runs.size);
     }
-    return count;
+    first.at = first.end;
   }
 
-  private final class Reader {
-    private final NumberedPart part;
-    private final boolean backward;
+  /** What the readers of a slice work in, one at a time. */
+  private final class Columns {
+    final int[] keys = new int[BATCH_ROWS];
+    final int[] values = new int[BATCH_ROWS];
+    final int[] graphs = new int[BATCH_ROWS];
+    private final long[] entries = new long[BATCH_ROWS];
+    private final long[] words = new long[BATCH_ROWS];
+    private final Rows listed = new Rows();
     private final Consumer<Rows> subjects;
-    private final ReadAhead<RowBatch> rows;
+    private int batches;
+
+    Columns(Consumer<Rows> subjects) {
+      this.subjects = subjects;
+    }
+
+    /** Reads a batch with the tables' ids, and counts its rows. */
+    int read(Reader reader) {
+      if (batches++ % BATCHES_PER_CHECK == 0) {
+        checkCancelled.run();
+        passSubjectsOn();
+      }
+      NumberedPart part = reader.part;
+      int count = reader.rows.next(keys, values, graphs);
+      part.ids().replace(keys, count, entries, words);
+      part.ids().replace(values, count, entries, words);
+      if (!reader.backward && !part.listed().isEmpty()) {
+        listSubjects(part, count);
+      }
+      return count;
+    }
+
+    private void listSubjects(NumberedPart part, int count) {
+      for (int row = 0; row < count; row++) {
+        int number = graphs[row];
+        boolean repeats = row > 0 && number == graphs[row - 1] && keys[row] == keys[row - 1];
+        if (!repeats && part.listed().get(number)) {
+          int source = part.sources()[number];
+          listed.add(Pairs.of(sources.graph(source), keys[row]), source);
+        }
+      }
+    }
+
+    void passSubjectsOn() {
+      if (listed.size() > 0) {
+        subjects.accept(listed);
+        listed.clear();
+      }
+    }
+  }
+
+  /** One part's rows. Those at hand are from {@code at} on and below {@code end}. */
+  private final class Reader {
+    final NumberedPart part;
+    final boolean backward;
+    final QuadSource.RowReader rows;
     long[] pairs = {};
     int[] sources = {};
     int at;
-    private int end;
-    private int[] scratch = {};
+    int end;
+    private boolean exhausted;
 
-    Reader(Slice slice, Share share, Consumer<Rows> subjects) {
-      this.subjects = subjects;
+    /** It may block. */
+    Reader(Slice slice, Share share) {
       part = parts.apply(share.part);
       backward = slice.backward;
       int from = part.ids().firstFrom(slice.firstKey);
       int to = part.ids().firstFrom(slice.endKey);
-      int batchRows =
-          Math.clamp(BATCH_ROWS_IN_ALL / slice.shares.size(), LEAST_BATCH_ROWS, MOST_BATCH_ROWS);
-      rows =
-          RowBatch.readAhead(
-              () -> part.quads().rows(share.ordinal, backward, from, to),
-              Math.clamp(share.rows + 1, 1, batchRows));
+      rows = part.quads().rows(share.ordinal, backward, from, to);
+    }
+
+    long lastPair() {
+      return pairs[end - 1];
     }
 
     /** The end of the rows at hand that are not above a pair. The first must not be. */
     int endBy(long pair) {
-      int next = at + 1;
-      while (next < end && pairs[next] <= pair) {
-        next++;
+      int last = at;
+      for (int size = end - at; size > 1; size -= size >>> 1) {
+        last += (size >>> 1) & ~(int) ((pair - pairs[last + (size >>> 1)]) >> 63);
       }
-      return next;
+      return last + 1;
     }
 
-    /** Returns the pair that it then stands on. */
-    long moveTo(int row) {
-      at = row;
-      return row < end || fill() ? pairs[at] : Tournament.OUT;
+    /** Reads on if few rows are at hand, so that each merge has many. Says whether it has any. */
+    boolean fill(Columns columns) {
+      while (!exhausted && end - at < BATCH_ROWS / 2) {
+        int count = columns.read(this);
+        exhausted = count == 0;
+        append(columns, count);
+      }
+      return at < end;
     }
 
-    boolean fill() {
-      checkCancelled.run();
-      at = 0;
-      RowBatch batch = rows.next();
-      end = batch == null ? 0 : batch.size;
-      if (batch == null || end == 0) {
-        return false;
-      }
-      scratch = scratch.length < end ? new int[batch.keys.length] : scratch;
-      part.ids().replaceSorted(batch.keys, end, scratch);
-      part.ids().replace(batch.values, end);
-      if (!backward && !part.listed().isEmpty()) {
-        listSubjects(batch);
-      }
-      pairs = pairs.length < end ? new long[batch.keys.length] : pairs;
-      sources = batch.graphs;
+    private void append(Columns columns, int count) {
+      int kept = end - at;
+      long[] allPairs = kept + count > pairs.length ? new long[count + BATCH_ROWS / 2] : pairs;
+      int[] allSources = kept + count > pairs.length ? new int[allPairs.length] : sources;
+      System.arraycopy(pairs, at, allPairs, 0, kept);
+      System.arraycopy(sources, at, allSources, 0, kept);
+      int[] keys = columns.keys;
+      int[] values = columns.values;
+      int[] graphs = columns.graphs;
       int[] byGraph = part.sources();
-      for (int row = 0; row < batch.size; row++) {
-        pairs[row] = Pairs.of(batch.keys[row], batch.values[row]);
-        sources[row] = byGraph[sources[row]];
+      for (int row = 0; row < count; row++) {
+        allPairs[kept + row] = Pairs.of(keys[row], values[row]);
+        allSources[kept + row] = byGraph[graphs[row]];
       }
-      return true;
-    }
-
-    private void listSubjects(RowBatch batch) {
-      Rows found = new Rows();
-      for (int row = 0; row < batch.size; row++) {
-        int number = batch.graphs[row];
-        boolean repeats =
-            row > 0 && number == batch.graphs[row - 1] && batch.keys[row] == batch.keys[row - 1];
-        if (!repeats && part.listed().get(number)) {
-          int source = part.sources()[number];
-          found.add(Pairs.of(SliceMerge.this.sources.graph(source), batch.keys[row]), source);
-        }
-      }
-      subjects.accept(found);
+      pairs = allPairs;
+      sources = allSources;
+      at = 0;
+      end = kept + count;
     }
   }
 }

@@ -13,7 +13,7 @@ import java.io.IOException;
  */
 final class Column {
   private static final int BLOCK_BITS = 7;
-  private static final int BLOCK = 1 << BLOCK_BITS;
+  static final int BLOCK = 1 << BLOCK_BITS;
   private static final int WIDTH_BITS = 6;
 
   private final SegmentBytes file;
@@ -78,6 +78,21 @@ final class Column {
     }
   }
 
+  /** Where the block of an index starts in the file. */
+  long positionOf(int index) {
+    return file.getLong(entryOf(index) + Long.BYTES) >>> WIDTH_BITS;
+  }
+
+  /** For a reader of the numbers from one index on and below another, of which there are some. */
+  Prefetch prefetchTable(int from, int to) {
+    return new Prefetch(file, entryOf(from), entryOf(to - 1) + 2L * Long.BYTES);
+  }
+
+  /** The same for their blocks, and what lies between those. It may block. */
+  Prefetch prefetchBlocks(int from, int to) {
+    return new Prefetch(file, positionOf(from), positionOf(to - 1) + BLOCK * Long.BYTES);
+  }
+
   /** The numbers at some indexes, read so that their cache misses overlap. */
   void gather(int[] indexes, long[] into, int count) {
     for (int i = 0; i < count; i++) {
@@ -103,7 +118,8 @@ final class Column {
     return low;
   }
 
-  private long entryOf(int index) {
+  /** Where an index's entry of the table is in the file. */
+  long entryOf(int index) {
     return table + 2L * Long.BYTES * (index >>> BLOCK_BITS);
   }
 

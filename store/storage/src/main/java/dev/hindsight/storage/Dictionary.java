@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import org.jspecify.annotations.Nullable;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
@@ -217,6 +218,53 @@ final class Dictionary {
     return new Reader();
   }
 
+  /**
+   * Scans some terms from one ordinal up to another. It may block.
+   *
+   * @param used null for all of them
+   */
+  TermScan scan(int first, int last, @Nullable UsedTerms used) {
+    return new Scan(first, last, used);
+  }
+
+  private final class Scan extends TermScan {
+    private final Reader block = new Reader();
+    private final Slice whole = new Slice();
+    private final @Nullable UsedTerms used;
+    private final Prefetch ahead;
+    private int following;
+
+    Scan(int first, int last, @Nullable UsedTerms used) {
+      this.used = used;
+      following = first;
+      int after = (last - 1) / BLOCK + 1;
+      long start = blocks.getLong((first - 1) / BLOCK);
+      long end = (long) after * BLOCK < size ? blocks.getLong(after) : blocks.entryOf(0);
+      ahead = new Prefetch(file, start, end);
+    }
+
+    /** A later term of a block shares no more with its first term than an earlier one does. */
+    @Override
+    public int next() {
+      int ordinal = used == null ? following : used.firstFrom(following);
+      following = ordinal + 1;
+      int index = (ordinal - 1) & (BLOCK - 1);
+      Reader in = block;
+      boolean enters = (ordinal - 1) / BLOCK != in.number;
+      if (enters) {
+        long position = blocks.getLong((ordinal - 1) / BLOCK);
+        ahead.reach(position);
+        in.enter((ordinal - 1) / BLOCK, position);
+      }
+      if ((enters && index > 0) || in.stride > Reader.MOST_STRIDE) {
+        in.read(ordinal, whole);
+        return replace(whole);
+      }
+      int start = index == 0 ? 0 : in.end(index - 1);
+      return replaceTail(in.shared(index), in.texts.array(), start, in.end(index) - start);
+    }
+  }
+
   /** Reads terms that lie near each other, with one copy from the file for each block. */
   final class Reader {
     /** A block with wider offsets has very long terms, and is left in the file. */
@@ -244,13 +292,13 @@ final class Dictionary {
 
     private int read(int ordinal, Slice into, int most) {
       if ((ordinal - 1) / BLOCK != number) {
-        enter((ordinal - 1) / BLOCK);
+        enter((ordinal - 1) / BLOCK, blocks.getLong((ordinal - 1) / BLOCK));
       }
       if (stride > MOST_STRIDE) {
         return Dictionary.this.read(ordinal, into, most);
       }
       int index = (ordinal - 1) & (BLOCK - 1);
-      int shared = Byte.toUnsignedInt(header[index * stride]);
+      int shared = shared(index);
       int start = index == 0 ? 0 : end(index - 1);
       int own = end(index) - start;
       int taken = Math.min(own, most - shared);
@@ -260,9 +308,12 @@ final class Dictionary {
       return shared + own;
     }
 
-    private void enter(int next) {
+    private int shared(int index) {
+      return Byte.toUnsignedInt(header[index * stride]);
+    }
+
+    private void enter(int next, long block) {
       number = next;
-      long block = blocks.getLong(number);
       stride = 1 + (byte) file.getLong(block);
       if (stride <= MOST_STRIDE) {
         file.copy(block + 1, header, 0, BLOCK * stride);

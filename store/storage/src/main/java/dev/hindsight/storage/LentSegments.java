@@ -47,6 +47,10 @@ public final class LentSegments implements AutoCloseable {
     private final List<Segment> later;
     private byte @Nullable [] deletedRows;
 
+    // What was last asked for. All readers of a loan want the same predicates.
+    private int[] predicates = {};
+    private byte[] usedTerms = {};
+
     Offered(Segment segment, BitSet cleared, List<Segment> later) {
       this.segment = segment;
       this.later = later;
@@ -57,6 +61,17 @@ public final class LentSegments implements AutoCloseable {
     synchronized byte[] deletedRows() {
       deletedRows = deletedRows == null ? DeletedRows.of(segment, later) : deletedRows;
       return deletedRows;
+    }
+
+    synchronized byte[] usedTerms(int[] wanted) {
+      if (!Arrays.equals(wanted, predicates)) {
+        if (Arrays.stream(wanted).anyMatch(each -> segment.forward.findPart(each) < 0)) {
+          throw Decoder.malformed("a segment lacks a predicate that was asked for");
+        }
+        usedTerms = segment.body.termsOf(wanted, outline.cleared);
+        predicates = wanted;
+      }
+      return usedTerms;
     }
   }
 
@@ -151,6 +166,23 @@ public final class LentSegments implements AutoCloseable {
       byte[] bytes = new byte[most];
       wanted.segment.file.copy(offset, bytes, 0, most);
       return bytes;
+    } finally {
+      held.forEach(Segment::release);
+    }
+  }
+
+  /**
+   * Says which of a segment's terms the rows of some predicates use. The answer may be long, so
+   * this gives its whole length, and then a piece of it.
+   *
+   * @param predicates their ordinals in the segment
+   */
+  public byte[] readUsedTerms(int number, int[] predicates, int offset) {
+    retainAll();
+    try {
+      byte[] all = offered.get(number).usedTerms(predicates);
+      int length = Math.min(MOST_READ_BYTES, all.length - offset);
+      return new Encoder().number(all.length).raw(all, offset, length).toBytes();
     } finally {
       held.forEach(Segment::release);
     }

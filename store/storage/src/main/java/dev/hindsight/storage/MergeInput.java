@@ -98,9 +98,8 @@ final class MergeInput extends RowRun {
   /** Reading a term costs several times as much as reading a row, so it pays to read few. */
   private BitSet termsOfRows(Runnable checkCancelled) {
     long[] words = new long[segment.termCount() / Long.SIZE + 1];
-    MemorySegment used = MemorySegment.ofArray(words);
-    UsedTerms.mark(used, segment.graphOrdinals, segment.graphOrdinals.length);
-    UsedTerms.mark(used, predicates, predicates.length);
+    UsedTerms.mark(words, segment.graphOrdinals, segment.graphOrdinals.length);
+    UsedTerms.mark(words, predicates, predicates.length);
     for (int predicate : predicates) {
       checkCancelled.run();
       for (Adjacency each : List.of(segment.forward, segment.backward)) {
@@ -108,7 +107,7 @@ final class MergeInput extends RowRun {
         for (int key = part.firstKey(); key < part.endKey(); key += BATCH) {
           int count = Math.min(BATCH, part.endKey() - key);
           each.keys.read(key, keys, 0, count);
-          UsedTerms.mark(used, keys, count);
+          UsedTerms.mark(words, keys, count);
         }
       }
     }

@@ -84,10 +84,10 @@ final class PageCache {
   }
 
   /**
-   * Does as {@link #load} for the pages that some bytes fill, and returns the first one's ticket.
+   * Does as {@link #load} for the pages that some bytes fill, and returns their tickets.
    * Many threads may be at it, so it takes the lock for many pages at once.
    */
-  long loadAll(PageTable table, int firstPage, byte[] bytes) {
+  long[] loadAll(PageTable table, int firstPage, byte[] bytes) {
     long[] tickets = new long[Math.ceilDiv(bytes.length, PAGE_BYTES)];
     for (int end = tickets.length; end > 0; end -= PAGES_AT_ONCE) {
       int first = Math.max(0, end - PAGES_AT_ONCE);
@@ -100,7 +100,7 @@ final class PageCache {
         endFilling(tickets[at]);
       }
     }
-    return tickets[0];
+    return tickets;
   }
 
   private synchronized void takeAll(PageTable table, int firstPage, long[] into, int from, int to) {

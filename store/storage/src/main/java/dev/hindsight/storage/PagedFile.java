@@ -25,6 +25,9 @@ final class PagedFile implements SegmentBytes {
     /** Brings a page into the cache, and gives its ticket. */
     long load(PageCache cache, PageTable tickets, int page);
 
+    /** Hears that the pages from one on and below another will soon be needed. */
+    default void willLoad(PageTable tickets, int firstPage, int endPage) {}
+
     default @Nullable HindsightException damage() {
       return null;
     }
@@ -85,6 +88,14 @@ final class PagedFile implements SegmentBytes {
       long from = address + PageCache.start(ticket) + start;
       MemorySegment.copy(ALL_MEMORY, ValueLayout.JAVA_BYTE, from, into, offset + done, count);
       done += stillHolds(page, ticket) ? count : 0;
+    }
+  }
+
+  @Override
+  public void willRead(long from, long to) {
+    if (from < to) {
+      int endPage = (int) Math.ceilDiv(Math.min(to, size), PAGE_BYTES);
+      source.willLoad(tickets, (int) (from >>> PAGE_BITS), endPage);
     }
   }
 

@@ -16,13 +16,17 @@ public interface QuadSource extends AutoCloseable {
    */
   static QuadSource open(Path file) throws IOException {
     Segment segment = Segment.openLoaded(file, false);
-    return new SegmentSource(
-        segment.body, _ -> true, new BitSet(), null, Arena.ofAuto(), segment::release);
+    return SegmentSource.whole(segment.body, segment::release);
   }
 
   int termCount();
 
   TermReader terms();
+
+  /** The terms from one ordinal on and below another, of which there are some. It may block. */
+  default TermScan scan(int first, int end) {
+    return TermScan.of(terms(), first);
+  }
 
   /** The ordinals of its graphs, ascending. A graph's number is its place here. */
   int[] graphs();
@@ -38,7 +42,7 @@ public interface QuadSource extends AutoCloseable {
 
   /**
    * One predicate's quads by subject and then object, or backward by object and then subject. The
-   * first of those is their key, which is from one ordinal on and below another.
+   * first of those is their key, which is from one ordinal on and below another. It may block.
    */
   RowReader rows(int predicate, boolean backward, int fromKey, int endKey);
 

@@ -1,5 +1,14 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Slice;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
 import static dev.hindsight.storage.PageCache.NO_TICKET;
 import static dev.hindsight.storage.PageCache.PAGE_BITS;
 import static dev.hindsight.storage.PageCache.PAGE_BYTES;
@@ -38,38 +47,95 @@ public final class RemoteSegments implements AutoCloseable {
     Supplier<byte[]> fetch(boolean deletedRows, long offset, int length);
   }
 
-  private record Place(Pages file, int page) {}
+  /** Asks a lender which terms are used; see {@link LentSegments#readUsedTerms}. */
+  public interface UsageFetcher {
+    /** It returns at once, and its result blocks. */
+    Supplier<byte[]> fetch(int[] predicates, int offset);
+  }
 
   /** Pages that are on their way, and how many runs are to be asked for once they are needed. */
-  private record Run(int length, Supplier<byte[]> bytes, int runsAhead) {}
+  private static final class Run {
+    final Pages file;
+    final int firstPage;
+    final int length;
+    final Supplier<byte[]> bytes;
+    final int runsAhead;
+
+    Run(Pages file, int firstPage, int count, int runsAhead) {
+      long offset = (long) firstPage << PAGE_BITS;
+      this.file = file;
+      this.firstPage = firstPage;
+      this.runsAhead = runsAhead;
+      length = (int) Math.min((long) count * PAGE_BYTES, file.size - offset);
+      bytes = file.fetcher.fetch(file.deletedRows, offset, length);
+    }
+
+    int endPage() {
+      return firstPage + Math.ceilDiv(length, PAGE_BYTES);
+    }
+  }
 
   @SuppressWarnings("MustBeClosedChecker") // It is closed with this object.
   private final Arena arena = Arena.ofShared();
 
   private final PageCache cache;
-  private final long mostUnread;
+  private final long mostUnreadBytes;
   private final AtomicLong roomForWhole;
   private final AtomicLong sourceBytes = new AtomicLong();
 
-  /** What was asked for before it was needed, oldest first. */
-  private final SequencedMap<Place, Run> unread = new LinkedHashMap<>();
+  /** What was asked for before it was needed, oldest first. Its lock guards all runs. */
+  private final SequencedSet<Run> unread = new LinkedHashSet<>();
+
+  private long unreadBytes;
 
   /** The cache takes memory only as it fills. */
   public RemoteSegments(long cacheBytes) {
     cache = new PageCache(NativeMemory.allocate(cacheBytes, arena), _ -> true);
-    mostUnread = cacheBytes / LentSegments.MOST_READ_BYTES / 2;
+    mostUnreadBytes = cacheBytes / 2;
     roomForWhole = new AtomicLong(cacheBytes / CACHED_PER_WHOLE_BYTE);
   }
 
-  /** Some predicates of a segment. It blocks. The source must not be read once this is closed. */
-  public QuadSource open(LentSegments.Outline outline, Predicate<Term> wanted, Fetcher fetcher) {
+  /**
+   * Some predicates of a segment. It blocks. The source must not be read once this is closed.
+   *
+   * @param usage null if the lender cannot be asked, so that the wanted rows are read once more
+   */
+  public QuadSource open(
+      LentSegments.Outline outline,
+      Predicate<Term> wanted,
+      Fetcher fetcher,
+      @Nullable UsageFetcher usage) {
     SegmentBytes file = open(new Pages(outline.length(), false, fetcher));
     SegmentBody body = SegmentBody.read(file, SegmentBody.metadataOf(file));
     SegmentBytes deleted =
         outline.hasDeletedRows()
             ? open(new Pages(DeletedRows.lengthFor(body), true, fetcher))
             : null;
-    return new SegmentSource(body, wanted, outline.cleared(), deleted, this::allocate, () -> {});
+    int[] predicates = body.predicates(wanted);
+    UsedTerms used = null;
+    if (predicates.length == 0) {
+      used = UsedTerms.NONE;
+    } else if (predicates.length < body.forward().parts.length || !outline.cleared().isEmpty()) {
+      byte[] encoded =
+          usage == null || outline.length() <= MOST_WHOLE_BYTES
+              ? body.termsOf(predicates, outline.cleared())
+              : fetchAll(usage, predicates);
+      used = new UsedTerms(encoded, body.dictionary().size(), this::allocate);
+    }
+    return new SegmentSource(body, predicates, used, outline.cleared(), deleted, () -> {});
+  }
+
+  /** A build opens all its segments at once, so each has only one piece under way. */
+  private static byte[] fetchAll(UsageFetcher usage, int[] predicates) {
+    Encoder all = new Encoder();
+    int length;
+    do {
+      Decoder reply = new Decoder(usage.fetch(predicates, all.size()).get());
+      length = reply.natural();
+      Slice piece = reply.rest(new Slice());
+      all.raw(piece.array(), piece.offset(), piece.length());
+    } while (all.size() < length);
+    return all.toBytes();
   }
 
   private MemorySegment allocate(long bytes, long alignment) {
@@ -87,7 +153,7 @@ public final class RemoteSegments implements AutoCloseable {
     long size = pages.size;
     if (size <= MOST_WHOLE_BYTES
         && roomForWhole.getAndUpdate(room -> room < size ? room : room - size) >= size) {
-      pages.askForAll();
+      file.willRead(0, size);
       for (long at = 0; at < size; at += LentSegments.MOST_READ_BYTES) {
         file.copy(at, new byte[1], 0, 1);
       }
@@ -101,13 +167,16 @@ public final class RemoteSegments implements AutoCloseable {
   }
 
   /**
-   * A miss fetches twice as many pages as lie in the cache right before it, or one. Once that is a
-   * whole run, more and more of the next are asked for too, so that a scan waits for no round trip.
+   * A miss that no reader has announced fetches twice as many pages as lie in the cache right before
+   * it, or one. Once that is a whole run, more and more of the next are asked for too.
    */
   private final class Pages implements PagedFile.Source {
     private final long size;
     private final boolean deletedRows;
     private final Fetcher fetcher;
+
+    /** Its unread runs, by their first pages. They do not overlap. */
+    private final NavigableMap<Integer, Run> coming = new TreeMap<>();
 
     Pages(long size, boolean deletedRows, Fetcher fetcher) {
       this.size = size;
@@ -127,41 +196,61 @@ public final class RemoteSegments implements AutoCloseable {
       if (bytes.length != run.length) {
         throw new HindsightException(ErrorCode.NOT_READY, "a segment arrived in part");
       }
-      return cache.loadAll(tickets, page, bytes);
+      return cache.loadAll(tickets, run.firstPage, bytes)[page - run.firstPage];
     }
 
-    void askForAll() {
+    @Override
+    public void willLoad(PageTable tickets, int firstPage, int endPage) {
       synchronized (unread) {
-        for (int page = 0; (long) page * PAGE_BYTES < size; page += RUN_PAGES) {
-          unread.put(new Place(this, page), ask(page, RUN_PAGES, 0));
-        }
+        askFor(tickets, firstPage, endPage, 0);
       }
+    }
+
+    /** Asks for those of some pages that are neither here nor on their way. */
+    private void askFor(PageTable tickets, int firstPage, int endPage, int runsAhead) {
+      for (int page = firstPage; page < endPage; ) {
+        Run run = runWith(page);
+        if (run == null && !isHere(tickets, page)) {
+          Integer next = coming.higherKey(page);
+          int end = Math.min(page + RUN_PAGES, next == null ? endPage : Math.min(endPage, next));
+          run = new Run(this, page, end - page, runsAhead);
+          coming.put(page, run);
+          unread.add(run);
+          unreadBytes += run.length;
+        }
+        page = run == null ? page + 1 : run.endPage();
+      }
+      while (unreadBytes > mostUnreadBytes) {
+        take(unread.getFirst());
+      }
+    }
+
+    private @Nullable Run runWith(int page) {
+      Map.Entry<Integer, Run> before = coming.floorEntry(page);
+      return before != null && page < before.getValue().endPage() ? before.getValue() : null;
+    }
+
+    private Run take(Run run) {
+      run.file.coming.remove(run.firstPage);
+      unread.remove(run);
+      unreadBytes -= run.length;
+      return run;
     }
 
     private Run runAt(PageTable tickets, int page) {
       synchronized (unread) {
-        Run run = unread.remove(new Place(this, page));
+        Run run = runWith(page);
         if (run == null) {
-          int count = pagesWanted(tickets, page);
-          run = ask(page, count, count / RUN_PAGES);
+          Integer next = coming.higherKey(page);
+          int count = Math.min(pagesWanted(tickets, page), next == null ? RUN_PAGES : next - page);
+          run = new Run(this, page, count, count / RUN_PAGES);
+        } else {
+          take(run);
         }
-        int further = Math.min(MOST_RUNS_AHEAD, run.runsAhead + 1);
-        int end = Math.min(tickets.pages, page + (run.runsAhead + 1) * RUN_PAGES);
-        for (int next = page + RUN_PAGES; next < end && !isHere(tickets, next); next += RUN_PAGES) {
-          unread.computeIfAbsent(
-              new Place(this, next), place -> ask(place.page, RUN_PAGES, further));
-        }
-        while (unread.size() > mostUnread) {
-          unread.pollFirstEntry();
-        }
+        int end = Math.min(tickets.pages, run.endPage() + run.runsAhead * RUN_PAGES);
+        askFor(tickets, run.endPage(), end, Math.min(MOST_RUNS_AHEAD, run.runsAhead + 1));
         return run;
       }
-    }
-
-    private Run ask(int page, int count, int runsAhead) {
-      long offset = (long) page << PAGE_BITS;
-      int length = (int) Math.min((long) count * PAGE_BYTES, size - offset);
-      return new Run(length, fetcher.fetch(deletedRows, offset, length), runsAhead);
     }
 
     private static int pagesWanted(PageTable tickets, int page) {

@@ -21,6 +21,9 @@ sealed interface SegmentBytes permits CopiedFile, PagedFile {
     copy(at, into, offset, length);
   }
 
+  /** Says that a stretch will soon be read, so that it can be on its way. It does not block. */
+  default void willRead(long from, long to) {}
+
   /** What a read has found, if one has failed. */
   @Nullable HindsightException damage();
 

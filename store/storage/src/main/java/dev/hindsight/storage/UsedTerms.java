@@ -1,85 +1,171 @@
 package dev.hindsight.storage;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
+import java.lang.foreign.Arena;
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
-import java.util.function.IntUnaryOperator;
+import java.lang.foreign.ValueLayout;
+import java.util.function.IntSupplier;
 
 /**
  * Some of a segment's ordinals, numbered from 1 in their order. Immutable.
  *
- * <p>It takes a bit and a half for every term of the segment, used or not. A build holds one for
- * each segment of the cluster, so they lie outside the heap.
+ * <p>A build holds one for each segment of the cluster, so they are small and lie outside the heap.
+ * The ordinals are cut into blocks, each with a leaf: for every 32 ordinals a word with their bits,
+ * and above those the count of the block's earlier ones. Most blocks are empty or full, and share
+ * the first two leaves. A directory has {@code count before the block << 32 | its leaf}.
  */
 final class UsedTerms {
-  private final MemorySegment bits;
-  private final int words;
+  private static final MemorySegment ALL_MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final int BLOCK_BITS = 10;
+  private static final int BLOCK = 1 << BLOCK_BITS;
+  private static final int WORDS_PER_LEAF = BLOCK / Integer.SIZE;
+  private static final int LONGS_PER_BLOCK = BLOCK / Long.SIZE;
 
-  /** By word, how many come before it; and then how many there are. */
-  private final MemorySegment before;
+  // The kinds of a block. The first two are also their leaves.
+  private static final int EMPTY = 0;
+  private static final int FULL = 1;
+  private static final int MIXED = 2;
 
-  /** Takes over a bit for each ordinal, in whole words. */
-  UsedTerms(MemorySegment bits, SegmentAllocator memory) {
-    this.bits = bits;
-    words = (int) (bits.byteSize() / Long.BYTES);
-    before = memory.allocate(JAVA_INT, words + 1L);
-    for (int word = 0; word < words; word++) {
-      before.setAtIndex(JAVA_INT, word + 1L, before(word) + Long.bitCount(bits(word)));
+  static final UsedTerms NONE = new UsedTerms(encode(noneOf(0)), 0, Arena.global());
+
+  private final MemorySegment memory;
+
+  private final int blocks;
+  private final long directory;
+  private final long leaves;
+
+  /**
+   * Reads what {@link #encode} wrote, for so many ordinals.
+   *
+   * @param allocator gives zeroed memory that outlasts this object
+   */
+  UsedTerms(byte[] encoded, int terms, SegmentAllocator allocator) {
+    Decoder in = new Decoder(encoded);
+    blocks = blocksFor(terms);
+    int leafCount = MIXED + in.below(blocks + 1);
+    memory = allocator.allocate(ValueLayout.JAVA_LONG, blocks + 1L + leafCount * WORDS_PER_LEAF);
+    directory = memory.address();
+    leaves = directory + (blocks + 1L) * Long.BYTES;
+    writeLeaf(FULL, () -> -1);
+    long count = 0;
+    for (int block = 0, nextLeaf = MIXED; block < blocks; block++) {
+      int kind = in.below(MIXED + 1);
+      int leaf = kind == MIXED ? nextLeaf++ : kind;
+      memory.setAtIndex(ValueLayout.JAVA_LONG, block, count << Integer.SIZE | leaf);
+      count += kind == MIXED ? writeLeaf(leaf, halvesOf(in)) : kind * BLOCK;
     }
+    memory.setAtIndex(ValueLayout.JAVA_LONG, blocks, count << Integer.SIZE);
+  }
+
+  private static int blocksFor(int terms) {
+    return terms / BLOCK + 1;
+  }
+
+  private static IntSupplier halvesOf(Decoder in) {
+    long[] state = {0, 0};
+    return () -> (int) (state[0] = state[1]++ % 2 == 0 ? in.fixed() : state[0] >>> Integer.SIZE);
+  }
+
+  /** Counts its ordinals. */
+  private int writeLeaf(int leaf, IntSupplier words) {
+    int count = 0;
+    for (int word = 0; word < WORDS_PER_LEAF; word++) {
+      int bits = words.getAsInt();
+      memory.setAtIndex(
+          ValueLayout.JAVA_LONG,
+          blocks + 1L + (long) leaf * WORDS_PER_LEAF + word,
+          (long) count << Integer.SIZE | Integer.toUnsignedLong(bits));
+      count += Integer.bitCount(bits);
+    }
+    return count;
+  }
+
+  /** A clear bit for each of so many ordinals, and for 0. */
+  static long[] noneOf(int terms) {
+    return new long[blocksFor(terms) * LONGS_PER_BLOCK];
   }
 
   /** Sets the bits of the first {@code count} ordinals. */
-  static void mark(MemorySegment bits, int[] ordinals, int count) {
+  static void mark(long[] bits, int[] ordinals, int count) {
     for (int i = 0; i < count; i++) {
-      int word = ordinals[i] >>> 6;
-      bits.setAtIndex(JAVA_LONG, word, bits.getAtIndex(JAVA_LONG, word) | 1L << ordinals[i]);
+      bits[ordinals[i] >>> 6] |= 1L << ordinals[i];
     }
   }
 
-  private long bits(int word) {
-    return bits.getAtIndex(JAVA_LONG, word);
+  /** Bits from {@link #noneOf}, in a form that is short and may go to another node. */
+  static byte[] encode(long[] bits) {
+    Encoder out = new Encoder();
+    int mixed = 0;
+    for (int first = 0; first < bits.length; first += LONGS_PER_BLOCK) {
+      int count = 0;
+      for (int word = first; word < first + LONGS_PER_BLOCK; word++) {
+        count += Long.bitCount(bits[word]);
+      }
+      int kind = count == 0 ? EMPTY : count == BLOCK ? FULL : MIXED;
+      out.number(kind);
+      for (int word = first; kind == MIXED && word < first + LONGS_PER_BLOCK; word++) {
+        out.fixed(bits[word]);
+      }
+      mixed += kind == MIXED ? 1 : 0;
+    }
+    return new Encoder().number(mixed).followedBy(out);
   }
 
-  private int before(int word) {
-    return before.getAtIndex(JAVA_INT, word);
+  private long entryOf(int block) {
+    return ALL_MEMORY.get(StoredFile.LONG, directory + (long) block * Long.BYTES);
+  }
+
+  private long wordOf(long entry, int word) {
+    return ALL_MEMORY.get(
+        StoredFile.LONG, leaves + ((long) (int) entry * WORDS_PER_LEAF + word) * Long.BYTES);
+  }
+
+  private static int countIn(long entryOrWord) {
+    return (int) (entryOrWord >>> Integer.SIZE);
   }
 
   int count() {
-    return before(words);
+    return countIn(entryOf(blocks));
   }
 
-  /** The number of an ordinal that is used. */
+  /** The number of an ordinal that is used, or else that of the last used one before it. */
   int numberOf(int ordinal) {
-    return before(ordinal >>> 6) + Long.bitCount(bits(ordinal >>> 6) << ~ordinal);
+    long entry = entryOf(Math.min(blocks, ordinal >>> BLOCK_BITS));
+    long word = wordOf(entry, (ordinal >>> 5) & (WORDS_PER_LEAF - 1));
+    return countIn(entry) + countIn(word) + Integer.bitCount((int) word << ~ordinal);
+  }
+
+  /** Replaces the first so many ordinals with their numbers. */
+  void number(int[] ordinals, int count) {
+    for (int i = 0; i < count; i++) {
+      ordinals[i] = numberOf(ordinals[i]);
+    }
   }
 
   int ordinalOf(int number) {
-    return ordinalIn(wordOf(number), number);
-  }
-
-  /** {@link #ordinalOf} for one thread, with no search where the numbers follow each other. */
-  IntUnaryOperator walker() {
-    int[] word = {0};
-    return number -> {
-      if (number <= before(word[0]) || number > before(word[0] + 1)) {
-        word[0] = wordOf(number);
-      }
-      return ordinalIn(word[0], number);
-    };
-  }
-
-  private int wordOf(int number) {
-    int word = 0;
-    for (int size = words; size > 1; size -= size >>> 1) {
-      word += before(word + (size >>> 1)) < number ? size >>> 1 : 0;
+    int block = 0;
+    for (int size = blocks; size > 1; size -= size >>> 1) {
+      block += countIn(entryOf(block + (size >>> 1))) < number ? size >>> 1 : 0;
     }
-    return word;
+    long entry = entryOf(block);
+    int left = number - countIn(entry);
+    int word = 0;
+    for (int step = WORDS_PER_LEAF / 2; step > 0; step >>>= 1) {
+      word += countIn(wordOf(entry, word + step)) < left ? step : 0;
+    }
+    long bits = wordOf(entry, word);
+    int bit = Integer.expand(1 << (left - countIn(bits) - 1), (int) bits);
+    return (block << BLOCK_BITS) + word * Integer.SIZE + Integer.numberOfTrailingZeros(bit);
   }
 
-  private int ordinalIn(int word, int number) {
-    long bit = Long.expand(1L << (number - before(word) - 1), bits(word));
-    return word * Long.SIZE + Long.numberOfTrailingZeros(bit);
+  /** The first used ordinal that is not below one. There must be such. */
+  int firstFrom(int ordinal) {
+    long entry = entryOf(ordinal >>> BLOCK_BITS);
+    int bits = (int) wordOf(entry, (ordinal >>> 5) & (WORDS_PER_LEAF - 1)) >>> ordinal;
+    return bits != 0
+        ? ordinal + Integer.numberOfTrailingZeros(bits)
+        : ordinalOf(numberOf(ordinal) + 1);
   }
 }

@@ -1,5 +1,7 @@
 package dev.hindsight.storage;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What is read of a shard's lent segments must be what the shard holds. */
 class LentSegmentsTest {
   private static final int PREDICATES = 8;
+  private static final int SCANNED_TERMS = 20_011;
   private static final Term FIRST = Term.iri("urn:p0");
 
   private final Random random = new Random(Long.getLong("seed", 1));
@@ -36,6 +39,8 @@ class LentSegmentsTest {
   private final AtomicLong roundTrips = new AtomicLong();
 
   private long sourceBytes;
+  private boolean asksUsage;
+  private int usageRequests;
 
   @TempDir Path folder;
 
@@ -72,6 +77,37 @@ class LentSegmentsTest {
       store.flush();
       assertEquals(held(FIRST::equals), read(store, FIRST::equals, true));
       assertTrue(fetched.get() < store.diskBytes() / 3, fetched + " of " + store.diskBytes());
+    }
+  }
+
+  @Test
+  void aLenderSaysWhichTermsAreUsedSoThatNoRowIsFetchedTwice() throws IOException {
+    try (ShardStore store = ShardStore.open(folder.resolve("shard"))) {
+      apply(store, 1, ShardChange.NONE, List.of(), draw(1_000_000, 1_500_000));
+      store.flush();
+      Set<Quad> wanted = held(FIRST::equals);
+      assertEquals(wanted, read(store, FIRST::equals, true));
+      long unaided = fetched.getAndSet(0);
+      asksUsage = true;
+      assertEquals(wanted, read(store, FIRST::equals, true));
+      assertTrue(usageRequests > 1, "the answer fits in one piece");
+      assertTrue(fetched.get() < unaided, fetched + " against " + unaided);
+    }
+  }
+
+  @Test
+  void aScanFollowsTermsOfAnyLengthThatBeginAlike() throws IOException {
+    try (ShardStore store = ShardStore.open(folder.resolve("shard"))) {
+      List<Quad> quads = new ArrayList<>();
+      for (int i = 0; i < 5_000; i++) {
+        int start = i % 100 == 0 ? 70_000 : random.nextInt(4) * random.nextInt(120);
+        Term object = Term.iri("urn:" + "a".repeat(start) + "b".repeat(random.nextInt(20)) + i % 7);
+        quads.add(new Quad(FIRST, Term.iri("urn:p" + i % 2), object, graph()));
+      }
+      apply(store, 1, ShardChange.NONE, List.of(), quads);
+      store.flush();
+      assertEquals(held(_ -> true), read(store, _ -> true, false));
+      assertEquals(held(FIRST::equals), read(store, FIRST::equals, true));
     }
   }
 
@@ -167,7 +203,16 @@ class LentSegmentsTest {
                 return lent.read(segment, deletedRows, offset, length);
               };
             };
-        read(remote.open(lent.outlines().get(number), wanted, fetcher), backward, quads);
+        RemoteSegments.UsageFetcher usage =
+            (predicates, offset) ->
+                () -> {
+                  usageRequests++;
+                  return lent.readUsedTerms(segment, predicates, offset);
+                };
+        read(
+            remote.open(lent.outlines().get(number), wanted, fetcher, asksUsage ? usage : null),
+            backward,
+            quads);
       }
       sourceBytes = remote.sourceBytes();
     }
@@ -176,11 +221,20 @@ class LentSegmentsTest {
 
   private static void read(QuadSource source, boolean backward, Set<Quad> into) {
     Term[] terms = new Term[source.termCount() + 1];
-    QuadSource.TermReader reader = source.terms();
-    Slice term = new Slice();
-    for (int ordinal = 1; ordinal < terms.length; ordinal++) {
-      reader.read(ordinal, term);
-      terms[ordinal] = term.toTerm();
+    for (int first = 1; first < terms.length; first += SCANNED_TERMS) {
+      int end = Math.min(terms.length, first + SCANNED_TERMS);
+      TermScan scan = source.scan(first, end);
+      byte[] last = {};
+      for (int ordinal = first; ordinal < end; ordinal++) {
+        int shared = scan.next();
+        byte[] term = Arrays.copyOf(scan.bytes(), scan.length());
+        assertEquals(Arrays.mismatch(last, term), shared);
+        terms[ordinal] = Term.wrap(term);
+        last = term;
+      }
+      Slice term = new Slice();
+      source.terms().read(end - 1, term);
+      assertEquals(terms[end - 1], term.toTerm());
     }
     int[] graphs = source.graphs();
     int[][] columns = new int[3][100];

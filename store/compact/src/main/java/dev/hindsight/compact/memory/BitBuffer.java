@@ -26,6 +26,17 @@ public final class BitBuffer {
     }
   }
 
+  /** Appends some numbers, which are taken as unsigned and fit a width of at most 32. */
+  public void addAll(int[] numbers, int from, int to, int width) {
+    int at = from;
+    for (; at < to - 1 && width < Integer.SIZE; at += 2) {
+      add((long) numbers[at + 1] << width | numbers[at], 2 * width);
+    }
+    for (; at < to; at++) {
+      add(Integer.toUnsignedLong(numbers[at]), width);
+    }
+  }
+
   /** Appends a field for each index in a range, with one column's number above the other's. */
   public void addAll(int[] high, int[] low, int from, int to, int lowWidth, int width) {
     int most = full + (int) (((long) (to - from) * width + used) / Long.SIZE) + 1;

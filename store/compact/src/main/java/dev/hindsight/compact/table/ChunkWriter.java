@@ -100,7 +100,7 @@ public final class ChunkWriter {
       buffers.firstRows[keyCount++] = pairCount;
     }
     buffers.codes[pairCount] = Pairs.value(pair);
-    buffers.members[pairCount++] = sets.of(source);
+    buffers.members[pairCount++] = source;
     rows++;
     lastPair = pair;
   }
@@ -120,25 +120,28 @@ public final class ChunkWriter {
     int[] firstRows = buffers.firstRows;
     int[] codes = buffers.codes;
     int[] members = buffers.members;
-    RowSources.Writer ownSets = sets;
-    int firstKey = keys[0];
     int placeOfFirst = pairCount - from;
     int rowOfFirst = rows - from;
     int keysSoFar = keyCount;
     long last = lastPair;
+    // A chunk's keys may jump ever further, and by nothing once it is full.
+    boolean isFull = rows >= usualRows;
+    long mostJump = isFull ? 0 : mostJump(keys[0], Pairs.key(last));
+    long mostStep = mostJump << Integer.SIZE | Integer.MAX_VALUE;
+    int end = Math.min(to, from + (isFull ? mostRows() : usualRows) - rows);
     int at = from;
-    for (; at < to; at++) {
+    for (; at < end; at++) {
       long pair = pairs[at];
-      int key = Pairs.key(pair);
-      int lastKey = Pairs.key(last);
-      if (pair == last || endsChunk(rowOfFirst + at, firstKey, lastKey, key)) {
+      if (Long.compareUnsigned(pair - last - 1, mostStep) >= 0) {
         break;
       }
+      int key = Pairs.key(pair);
+      int lastKey = Pairs.key(last);
       keys[keysSoFar] = key;
       firstRows[keysSoFar] = placeOfFirst + at;
       keysSoFar += (lastKey - key) >>> 31;
       codes[placeOfFirst + at] = Pairs.value(pair);
-      members[placeOfFirst + at] = ownSets.of(tags[at]);
+      members[placeOfFirst + at] = tags[at];
       last = pair;
     }
     pairCount = placeOfFirst + at;
@@ -150,8 +153,16 @@ public final class ChunkWriter {
 
   /** Whether a chunk that is not tiny ends before a new pair. A long list may stretch it. */
   private boolean endsChunk(int size, int firstKey, int lastKey, int key) {
-    return key - lastKey > ((lastKey - firstKey) >> 1) + usualRows / ROWS_PER_LEAST_ROW
-        || (size >= usualRows && (key != lastKey || size >= usualRows + usualRows / 4));
+    return key - lastKey > mostJump(firstKey, lastKey)
+        || (size >= usualRows && (key != lastKey || size >= mostRows()));
+  }
+
+  private int mostJump(int firstKey, int lastKey) {
+    return ((lastKey - firstKey) >> 1) + usualRows / ROWS_PER_LEAST_ROW;
+  }
+
+  private int mostRows() {
+    return usualRows + usualRows / 4;
   }
 
   private void repeat(int source) {
@@ -211,7 +222,7 @@ public final class ChunkWriter {
     KeyDirectory.write(keys, keyCount, direct, out, header);
     int slots = direct ? KeyDirectory.span(keys, keyCount) : keyCount;
     int bias = oneEach && slots > count ? 1 : 0;
-    int codeWidth = Codebook.write(codes, count, bias == 1, buffers.windows, out, header);
+    int codeWidth = Codebook.write(codes, count, count, bias == 1, buffers.windows, out, header);
     header.number(bias).number(out.align(1)).bool(!oneEach);
 
     if (!oneEach) {

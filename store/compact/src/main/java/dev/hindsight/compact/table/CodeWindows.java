@@ -42,8 +42,8 @@ final class CodeWindows {
   /** By word of the marks, how many come before it. */
   private int[] ranks = {};
 
-  /** Sets the base and the shift. With a {@code spare} of 1, one code more must fit. */
-  void choose(int[] numbers, int size, int spare) {
+  /** Sets the base and the shift, for the codes of so many rows. With a {@code spare} of 1, one code more must fit. */
+  void choose(int[] numbers, int size, int rows, int spare) {
     int least = size == 0 ? 0 : numbers[0];
     int most = least;
     for (int i = 1; i < size; i++) {
@@ -53,16 +53,16 @@ final class CodeWindows {
     base = least;
     last = most - least;
     shift = size == 0 ? 0 : WHOLE;
-    leastBits = bitsFor(size, (long) last + spare);
+    leastBits = bitsFor(rows, (long) last + spare);
     leastBits -= leastBits / LEAST_SAVING;
     finest = Memory.widthOf(last);
     windowCount = 1;
     windows[0] = 0;
     while (finest > 0
-        && bitsFor(size, windowCount - 1 + spare) + (long) windowCount * WINDOW_BITS < leastBits) {
+        && bitsFor(rows, windowCount - 1 + spare) + (long) windowCount * WINDOW_BITS < leastBits) {
       int coarser = finest;
       divide(numbers, size);
-      weigh(coarser, size, spare);
+      weigh(coarser, rows, spare);
     }
   }
 
@@ -118,7 +118,7 @@ final class CodeWindows {
   }
 
   /** Tries each shift that the latest pass has made known. */
-  private void weigh(int coarser, int size, int spare) {
+  private void weigh(int coarser, int rows, int spare) {
     // By the highest bit in which neighbours differ. Windows narrower than that part them.
     int[] partings = new int[Integer.SIZE + 1];
     for (int i = 1; i < windowCount; i++) {
@@ -128,7 +128,7 @@ final class CodeWindows {
     for (int each = WHOLE - 1; each >= finest; each--) {
       used += partings[each - finest + 1];
       long greatest = (used - 1) << each | (last & ((1L << each) - 1));
-      long bits = bitsFor(size, greatest + spare) + used * WINDOW_BITS;
+      long bits = bitsFor(rows, greatest + spare) + used * WINDOW_BITS;
       if (each < coarser && bits < leastBits) {
         leastBits = bits;
         shift = each;

@@ -68,11 +68,12 @@ record Codebook(int base, long windows, int count, int shift, int width) {
   /**
    * Replaces numbers with their codes, and returns the width of those.
    *
+   * @param rows how many will be stored, which is more if the numbers are their distinct values
    * @param spare whether one code more than the greatest must fit too
    */
   static int write(
-      int[] numbers, int size, boolean spare, CodeWindows windows, BitBuffer out, Encoder header) {
-    windows.choose(numbers, size, spare ? 1 : 0);
+      int[] numbers, int size, int rows, boolean spare, CodeWindows windows, BitBuffer out, Encoder header) {
+    windows.choose(numbers, size, rows, spare ? 1 : 0);
     int at = out.align(Integer.BYTES);
     int width = Memory.widthOf(windows.encode(numbers, size, out) + (spare ? 1L : 0));
     header

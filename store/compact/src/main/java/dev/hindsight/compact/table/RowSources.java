@@ -78,8 +78,8 @@ record RowSources(Codebook codes, long sets, long stores, int @Nullable [] all, 
       Arrays.fill(noted, Sources.NONE);
     }
 
-    /** The member for one source. */
-    int of(int source) {
+    /** The member for one source, which is that source. */
+    private int of(int source) {
       return noted[source & (NOTED - 1)] == source ? source : note(source);
     }
 
@@ -142,6 +142,9 @@ record RowSources(Codebook codes, long sets, long stores, int @Nullable [] all, 
 
     /** Replaces members with their codes, and returns the width of those. */
     int write(int[] members, int size, CodeWindows windows, BitBuffer out, Encoder header) {
+      DistinctInts distinct = new DistinctInts(members, size);
+      int[] codes = distinct.numbers;
+      Arrays.stream(codes, 0, distinct.count).filter(each -> each < Sources.MOST).forEach(this::of);
       header.number(out.align(Integer.BYTES)).fixed(stores);
       for (IntBuffer set : sets.keySet()) {
         out.addInt(set.limit());
@@ -149,7 +152,11 @@ record RowSources(Codebook codes, long sets, long stores, int @Nullable [] all, 
       }
       header.ints(some.stream().mapToInt(Integer::intValue).toArray());
       header.ints(staged.stream().mapToInt(Integer::intValue).toArray());
-      return Codebook.write(members, size, false, windows, out, header);
+      int width = Codebook.write(codes, distinct.count, size, false, windows, out, header);
+      for (int i = width == 0 ? size : 0; i < size; i++) {
+        members[i] = codes[members[i]];
+      }
+      return width;
     }
   }
 }

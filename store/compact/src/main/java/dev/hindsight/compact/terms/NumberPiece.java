@@ -24,6 +24,7 @@ final class NumberPiece extends Piece {
 
   static final int MOST_LENGTH = 255;
   private static final int MOST_TAIL = 40;
+  private static final int PROBED_TERMS = 32;
 
   /** In an alphabet: the term has ended. No text in UTF-8 has this byte. */
   private static final byte END = (byte) 0xFF;
@@ -157,8 +158,16 @@ final class NumberPiece extends Piece {
     /** By place and letter, its digit. A place that does not vary has no weight. */
     private final byte[] values = new byte[(MOST_LENGTH + 1) << Byte.SIZE];
 
+    /** The end of the last {@link #reach}, if just the letters of its terms have been seen; or -1. */
+    private int notedEnd = -1;
+
     /** The end of the terms from one on that can be a piece. */
     int reach(TermBuffer terms, int from) {
+      return reach(terms, from, terms.count);
+    }
+
+    private int reach(TermBuffer terms, int from, int to) {
+      notedEnd = -1;
       int common = terms.length(from);
       int longest = common;
       if (longest > MOST_LENGTH || longest - sharedAhead(terms, from) > MOST_TAIL) {
@@ -167,7 +176,8 @@ final class NumberPiece extends Piece {
       begin(terms, from, longest);
       double numbersNeeded = 1;
       int end = from + 1;
-      for (; end < terms.count && terms.length(end) <= MOST_LENGTH; end++) {
+      boolean isExact = true;
+      for (; end < to && terms.length(end) <= MOST_LENGTH; end++) {
         int shared = terms.sharedWithPrevious(end);
         // Another namespace might fit too, but would be spelt more slowly.
         if (shared < common
@@ -188,10 +198,23 @@ final class NumberPiece extends Piece {
         if (numbersNeeded > 0x1p54
             || longest - common > MOST_TAIL
             || hasEndByte(terms, end, shared)) {
+          isExact = false;
           break;
         }
       }
+      notedEnd = isExact ? end : -1;
       return hasEndByte(terms, from, 0) ? from + 1 : end;
+    }
+
+    /**
+     * Where a piece may begin, if none does at a term. Trying each term of a text would read them all
+     * several times. But a piece that began soon after it would also hold some terms further on.
+     */
+    int firstPossible(TermBuffer terms, int from) {
+      int probe = from + LEAST_TERMS - PROBED_TERMS;
+      return probe >= terms.count
+          ? terms.count
+          : reach(terms, probe, Math.min(terms.count, probe + PROBED_TERMS)) < probe + PROBED_TERMS ? probe + 1 : from;
     }
 
     /** The prefix that a piece from a term on would have at best. */
@@ -199,19 +222,17 @@ final class NumberPiece extends Piece {
       return terms.shared(from, Math.min(terms.count, from + LEAST_TERMS) - 1);
     }
 
-    /** Writes terms that {@link #reach} has allowed, and adds to the header. */
+    /** Writes terms that {@link #reach} allows, right after it if it was called, and adds to the header. */
     void write(TermBuffer terms, int from, int to, BitBuffer out, Encoder header) {
       int longest = from;
       for (int term = from; term < to; term++) {
         longest = terms.length(term) > terms.length(longest) ? term : longest;
       }
       byte[] template = terms.prefix(longest, terms.length(longest));
-      begin(terms, from, template.length);
-      for (int term = from + 1; term < to; term++) {
-        for (int place = terms.sharedWithPrevious(term); place < template.length; place++) {
-          note(place, letter(terms, term, place));
-        }
+      if (notedEnd != to) {
+        noteAll(terms, from, to, template.length);
       }
+      notedEnd = -1;
       byte[] digits = digits(template.length);
       long[] numbers = numbersOf(terms, from, to, digits, template.length);
       long first = numbers[0];
@@ -220,6 +241,15 @@ final class NumberPiece extends Piece {
       header.number(first).bool(hasGaps);
       if (hasGaps) {
         PackedSequence.write(index -> numbers[index], to - from, out, header);
+      }
+    }
+
+    private void noteAll(TermBuffer terms, int from, int to, int length) {
+      begin(terms, from, length);
+      for (int term = from + 1; term < to; term++) {
+        for (int place = terms.sharedWithPrevious(term); place < length; place++) {
+          note(place, letter(terms, term, place));
+        }
       }
     }
 

@@ -1,12 +1,14 @@
 package dev.hindsight.compact.terms;
 
+import dev.hindsight.storage.TermScan;
+import dev.hindsight.core.ByteWords;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
 import dev.hindsight.compact.memory.PackedSequence;
-import dev.hindsight.compact.memory.ReadAhead;
+import dev.hindsight.compact.memory.HeadStart;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
@@ -26,11 +28,8 @@ import java.util.stream.IntStream;
 final class RangeMerge {
   static final int NUMBERS_PER_BLOB = 1 << 12;
 
-  /** The sources share this for the terms that they read ahead, within the next two bounds. */
-  private static final int BATCH_BYTES_IN_ALL = 3 << 20;
-
-  private static final int LEAST_BATCH_BYTES = 8 << 10;
-  private static final int MOST_BATCH_BYTES = 256 << 10;
+  /** A count of terms says nothing of the time and room that long ones take. */
+  private static final int BYTES_PER_CHECK = 256 << 10;
 
   /** The code of a term that is the one which beat it. */
   private static final long EQUAL = 0;
@@ -84,19 +83,12 @@ final class RangeMerge {
   Numbers run(int[] firsts, int[] ends, ToIntFunction<Slice> known, ObjIntConsumer<Slice> fresh) {
     Blob[][] blobs = new Blob[sources.size()][];
     Arrays.setAll(blobs, at -> new Blob[Math.ceilDiv(ends[at] - firsts[at], NUMBERS_PER_BLOB)]);
-    int[] present = IntStream.range(0, blobs.length).filter(at -> firsts[at] < ends[at]).toArray();
-    int batchBytes =
-        Math.clamp(BATCH_BYTES_IN_ALL / (1 + present.length), LEAST_BATCH_BYTES, MOST_BATCH_BYTES);
-    heads = new Head[present.length];
-    try {
-      for (int i = 0; i < heads.length; i++) {
-        int at = present[i];
-        heads[i] = new Head(sources.get(at), firsts[at], ends[at], batchBytes, blobs[at]);
-      }
-      return new Numbers(heads.length == 0 ? 0 : merge(known, fresh), blobs);
-    } finally {
-      Arrays.stream(heads).filter(Objects::nonNull).forEach(head -> head.batches.close());
-    }
+    List<Integer> present =
+        IntStream.range(0, blobs.length).filter(at -> firsts[at] < ends[at]).boxed().toList();
+    heads =
+        HeadStart.openAll(present, at -> new Head(sources.get(at), firsts[at], ends[at], blobs[at]))
+            .toArray(Head[]::new);
+    return new Numbers(heads.length == 0 ? 0 : merge(known, fresh), blobs);
   }
 
   /** Counts the new terms. */
@@ -108,11 +100,17 @@ final class RangeMerge {
     int count = 0;
     int number = 0;
     int sharedWithFresh = 0;
+    int uncheckedBytes = 0;
     for (long code; (code = codes[0]) != OUT; ) {
       Head least = heads[players[0]];
       if (code != EQUAL) {
         sharedWithFresh = Math.min(sharedWithFresh, offsetOf(code));
-        number = known.applyAsInt(term.set(least.bytes, least.start, least.length));
+        number = known.applyAsInt(term.set(least.terms.bytes(), 0, least.terms.length()));
+        uncheckedBytes += term.length();
+        if (uncheckedBytes > BYTES_PER_CHECK) {
+          uncheckedBytes = 0;
+          checkCancelled.run();
+        }
         if (number == 0) {
           fresh.accept(term, sharedWithFresh);
           sharedWithFresh = Integer.MAX_VALUE;
@@ -133,7 +131,7 @@ final class RangeMerge {
   private void play(int node) {
     if (node >= heads.length) {
       players[0] = node - heads.length;
-      codes[0] = heads[players[0]].readTerm();
+      codes[0] = heads[players[0]].codeAt(0);
       return;
     }
     play(2 * node);
@@ -170,82 +168,43 @@ final class RangeMerge {
 
   /** One source's place in the range. */
   private final class Head {
-    // Its term.
-    byte[] bytes = {};
-    int start;
-    int length;
-
+    final TermScan terms;
     private final Blob[] blobs;
     private final int[] found;
     private final int count;
-    private final ReadAhead<TermBuffer> batches;
-    private TermBuffer batch = new TermBuffer();
-    private int inBatch;
     private int at;
 
-    // The reading thread's own.
-    private TermBuffer lastFetched = batch;
-    private int fetched;
-
-    Head(QuadSource source, int first, int end, int batchBytes, Blob[] blobs) {
+    /** Stands on its first term. It may block. */
+    Head(QuadSource source, int first, int end, Blob[] blobs) {
       this.blobs = blobs;
       count = end - first;
       found = new int[Math.min(count, NUMBERS_PER_BLOB)];
-      QuadSource.TermReader terms = source.terms();
-      batches = new ReadAhead<>(TermBuffer::new, into -> fetch(terms, first, batchBytes, into));
-    }
-
-    private boolean fetch(QuadSource.TermReader terms, int first, int most, TermBuffer into) {
-      Slice next = new Slice();
-      int index = fetched;
-      into.count = 0;
-      for (TermBuffer before = lastFetched; index < count && into.start(into.count) < most; ) {
-        terms.read(first + index++, next);
-        into.add(next, before.sharedWithLast(next));
-        before = into;
-      }
-      fetched = index;
-      lastFetched = into;
-      return index < count;
-    }
-
-    /** Moves to the next term, and returns its code beside the one before it. */
-    long readTerm() {
-      if (inBatch == batch.count) {
-        // A count of terms says nothing of the room that long ones take.
-        checkCancelled.run();
-        batch = requireNonNull(batches.next());
-        bytes = batch.bytes;
-        inBatch = 0;
-      }
-      start = batch.start(inBatch);
-      length = batch.length(inBatch);
-      return codeAt(batch.sharedWithPrevious(inBatch++));
+      terms = source.scan(first, end);
+      terms.next();
     }
 
     /** Its code beside a term that is not greater, with which it shares so much. */
     long codeAt(int offset) {
-      return offset == length
+      return offset == terms.length()
           ? EQUAL
           : (long) (Integer.MAX_VALUE - offset) << Byte.SIZE | letterAt(offset);
     }
 
     /** Negative at its end. */
     int letterAt(int offset) {
-      return offset < length ? Byte.toUnsignedInt(bytes[start + offset]) : -1;
+      return offset < terms.length() ? Byte.toUnsignedInt(terms.bytes()[offset]) : -1;
     }
 
     int sharedWith(Head other, int known) {
-      int most = Math.min(length, other.length);
-      int differs =
-          Arrays.mismatch(
-              bytes,
-              start + known,
-              start + most,
-              other.bytes,
-              other.start + known,
-              other.start + most);
-      return differs < 0 ? most : known + differs;
+      int most = Math.min(terms.length(), other.terms.length());
+      for (int place = known; place < most; place += Long.BYTES) {
+        long differences =
+            ByteWords.get(terms.bytes(), place) ^ ByteWords.get(other.terms.bytes(), place);
+        if (differences != 0) {
+          return Math.min(most, place + (Long.numberOfTrailingZeros(differences) >>> 3));
+        }
+      }
+      return most;
     }
 
     /** Gives its term a number, and returns the code of the next. */
@@ -253,12 +212,9 @@ final class RangeMerge {
       int place = at++ & (NUMBERS_PER_BLOB - 1);
       found[place] = number;
       if (place == found.length - 1 || at == count) {
-        Encoder header = new Encoder();
-        PackedSequence.write(index -> found[index], place + 1, out, header);
-        blobs[(at - 1) / NUMBERS_PER_BLOB] = out.finish(header, scratch);
-        checkCancelled.run();
+        blobs[(at - 1) / NUMBERS_PER_BLOB] = IdPage.write(found, place + 1, out, scratch);
       }
-      return at < count ? readTerm() : OUT;
+      return at < count ? codeAt(terms.next()) : OUT;
     }
   }
 }

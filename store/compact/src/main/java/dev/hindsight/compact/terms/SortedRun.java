@@ -231,6 +231,8 @@ public final class SortedRun {
           writeText(text, from);
           writeNumbers(from, end);
           text = end;
+        } else {
+          end = Math.max(end, numbers.firstPossible(terms, from));
         }
       }
       writeText(text, terms.count);

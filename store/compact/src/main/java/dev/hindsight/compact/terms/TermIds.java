@@ -1,5 +1,6 @@
 package dev.hindsight.compact.terms;
 
+import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
@@ -11,10 +12,9 @@ import java.util.List;
 
 /** One source's ids, by ordinal. They last until they are freed, or their memory is. */
 public final class TermIds {
-  private static final int PAGE_BITS = 16;
-  static final int PAGE = 1 << PAGE_BITS;
+  /** Their addresses. */
+  private final long[] pages;
 
-  private final PackedSequence[] pages;
   private final List<Blob> blobs = new ArrayList<>();
   private final Allocator memory;
   private final int count;
@@ -23,14 +23,12 @@ public final class TermIds {
   public TermIds(int count, Allocator memory) {
     this.memory = memory;
     this.count = count;
-    pages = new PackedSequence[(count >>> PAGE_BITS) + 1];
+    pages = new long[(count >>> IdPage.SIZE_BITS) + 1];
   }
 
-  /** Adds the next page. The first has a place for ordinal 0, which no term has. */
+  /** Adds the next page, and overwrites its ids. The first has a place for ordinal 0, which no term has. */
   void addPage(int[] ids, int size, BitBuffer out) {
-    Encoder header = new Encoder();
-    PackedSequence.write(index -> ids[index], size, out, header);
-    add(out.finish(header, memory));
+    add(IdPage.write(ids, size, out, memory));
   }
 
   /** Adds the next page of another node's. */
@@ -39,7 +37,7 @@ public final class TermIds {
   }
 
   private void add(Blob page) {
-    pages[blobs.size()] = PackedSequence.read(page, page.header());
+    pages[blobs.size()] = page.address();
     blobs.add(page);
   }
 
@@ -54,30 +52,27 @@ public final class TermIds {
   }
 
   public int of(int ordinal) {
-    return (int) pages[ordinal >>> PAGE_BITS].get(ordinal & (PAGE - 1));
+    return IdPage.get(pages[ordinal >>> IdPage.SIZE_BITS], ordinal);
   }
 
-  /** Replaces the first so many ordinals with their ids. */
-  public void replace(int[] ordinals, int size) {
-    PackedSequence[] all = pages;
+  /**
+   * Replaces the first so many ordinals with their ids. Each read of memory has a loop of its own, since many more cache
+   * misses overlap when few instructions lie between them. The two arrays are scratch.
+   */
+  public void replace(int[] ordinals, int size, long[] entries, long[] words) {
+    long[] all = pages;
     for (int i = 0; i < size; i++) {
-      ordinals[i] = (int) all[ordinals[i] >>> PAGE_BITS].get(ordinals[i] & (PAGE - 1));
+      entries[i] = IdPage.entryOf(all[ordinals[i] >>> IdPage.SIZE_BITS], ordinals[i]);
     }
-  }
-
-  /** Replaces ordinals that ascend. Each is looked up once, however often it repeats. */
-  public void replaceSorted(int[] ordinals, int size, int[] scratch) {
-    int distinct = 0;
-    for (int i = 0, last = -1; i < size; i++) {
-      int ordinal = ordinals[i];
-      distinct += (last - ordinal) >>> 31;
-      scratch[distinct - 1] = ordinal;
-      ordinals[i] = distinct - 1;
-      last = ordinal;
-    }
-    replace(scratch, distinct);
     for (int i = 0; i < size; i++) {
-      ordinals[i] = scratch[ordinals[i]];
+      long page = all[ordinals[i] >>> IdPage.SIZE_BITS];
+      words[i] = page * Byte.SIZE + IdPage.bitOf(entries[i], ordinals[i]);
+    }
+    for (int i = 0; i < size; i++) {
+      words[i] = Memory.bitsFrom(0, words[i]);
+    }
+    for (int i = 0; i < size; i++) {
+      ordinals[i] = IdPage.numberOf(entries[i], ordinals[i], words[i]);
     }
   }
 

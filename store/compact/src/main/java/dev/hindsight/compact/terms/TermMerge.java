@@ -29,8 +29,8 @@ public final class TermMerge implements AutoCloseable {
 
   private static final int LEAST_TERMS_PER_RANGE = 1 << 17;
 
-  /** A helper's result must fit in a message, and losing it must cost little. */
-  private static final int MOST_TERMS_PER_SHARED_RANGE = 1 << 20;
+  /** What is fetched ahead must fit in a cache, and a helper's result in a message. */
+  private static final int MOST_TERMS_PER_RANGE = 1 << 20;
 
   /** Each range is searched for in each source, which takes round trips. */
   private static final int RANGES_PER_THREAD = 8;
@@ -56,7 +56,7 @@ public final class TermMerge implements AutoCloseable {
     long wanted =
         Math.max(
             (long) RANGES_PER_THREAD * workers.expectedThreads(),
-            workers.helpers().isEmpty() ? 1 : terms / MOST_TERMS_PER_SHARED_RANGE);
+            terms / MOST_TERMS_PER_RANGE);
     starts = searches.cut(Math.clamp(terms / LEAST_TERMS_PER_RANGE, 1, (int) wanted));
     numbers = new RangeMerge.Numbers[starts.length - 1];
   }
@@ -180,14 +180,16 @@ public final class TermMerge implements AutoCloseable {
     TermIds own = ids.get(source);
     BitBuffer out = new BitBuffer();
     int last = sources.get(source).termCount();
-    int[] page = new int[Math.min(TermIds.PAGE, last + 1)];
+    int[] page = new int[Math.min(IdPage.SIZE, last + 1)];
+    int[] found = new int[Math.min(RangeMerge.NUMBERS_PER_BLOB, last)];
     int ordinal = 1;
     for (int range = 0; range < numbers.length; range++) {
       int end = starts[range + 1][source];
       for (Blob blob : numbers[range].blobs()[source]) {
-        PackedSequence found = PackedSequence.read(blob, blob.header());
-        for (int i = 0; i < RangeMerge.NUMBERS_PER_BLOB && ordinal < end; i++, ordinal++) {
-          int id = (int) found.get(i);
+        int count = Math.min(RangeMerge.NUMBERS_PER_BLOB, end - ordinal);
+        IdPage.read(blob.address(), found, count);
+        for (int i = 0; i < count; i++, ordinal++) {
+          int id = found[i];
           if (id < 0) {
             int number = firstNumbers[range] + (id - Integer.MIN_VALUE);
             id =
@@ -195,7 +197,7 @@ public final class TermMerge implements AutoCloseable {
                     ? firstId + number
                     : addedToo.getOrDefault(number, firstId + number);
           }
-          int place = ordinal & (TermIds.PAGE - 1);
+          int place = ordinal & (IdPage.SIZE - 1);
           page[place] = id;
           if (place == page.length - 1 || ordinal == last) {
             own.addPage(page, place + 1, out);

@@ -158,12 +158,12 @@ final class TextPiece extends Piece {
     int[] positions = new int[Math.ceilDiv(to - from, BLOCK)];
     int[] shared = new int[BLOCK];
     int[] ends = new int[BLOCK];
-    char[] codes = new char[0];
+    int[] codes = new int[0];
     for (int block = 0; block < positions.length; block++) {
       int first = from + block * BLOCK;
       int size = Math.min(BLOCK, to - first);
       int bytes = terms.start(first + size) - terms.start(first);
-      codes = codes.length < bytes ? new char[bytes + bytes / 4] : codes;
+      codes = codes.length < bytes ? new int[bytes + bytes / 4] : codes;
       int codeCount = 0;
       int anyShared = 0;
       for (int i = 0; i < size; i++) {
@@ -172,7 +172,7 @@ final class TextPiece extends Piece {
         anyShared |= shared[i];
         int end = terms.start(first + i + 1);
         for (int at = terms.start(first + i) + common + shared[i]; at < end; codeCount++) {
-          codes[codeCount] = (char) matcher.longest(terms.bytes, at, end);
+          codes[codeCount] = matcher.longest(terms.bytes, at, end);
           at += symbols.length(codes[codeCount]);
         }
         ends[i] = codeCount;
@@ -184,9 +184,7 @@ final class TextPiece extends Piece {
       for (int i = 0; i < BLOCK; i++) {
         out.add(i < size ? (long) ends[i] << sharedWidth | shared[i] : 0, endWidth + sharedWidth);
       }
-      for (int i = 0; i < codeCount; i++) {
-        out.add(codes[i], symbols.codeBits);
-      }
+      out.addAll(codes, 0, codeCount, symbols.codeBits);
     }
     int directory = out.align(1);
     int width = Memory.widthOf(positions[positions.length - 1]);

@@ -4,28 +4,24 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-class ReadAheadTest {
+class HeadStartTest {
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void nothingWaitsForAThreadThatGetsNoCore() {
     List<Runnable> starved = new ArrayList<>();
-    List<Integer> reads = new ArrayList<>();
-    Predicate<List<Integer>> read = batch -> reads.add(0) && batch.add(reads.size());
-    try (var reader = new ReadAhead<>(ArrayList::new, read, starved::add)) {
-      assertEquals(List.of(1), reader.next());
-      assertEquals(List.of(2), reader.next());
-    }
+    List<Integer> opened = new ArrayList<>();
 
+    assertEquals(List.of(true, true), HeadStart.openAll(List.of(1, 2), opened::add, starved::add));
     starved.forEach(Runnable::run);
-    assertEquals(2, reads.size());
+
+    assertEquals(List.of(1, 2), opened);
   }
 
   /** On a saturated cluster each read is slow, and a build that made them in turn took minutes. */
@@ -33,15 +29,15 @@ class ReadAheadTest {
   void theSegmentsOfAMergeAreAllAskedBeforeAnyHasAnswered() {
     int segments = 228;
     CountDownLatch asked = new CountDownLatch(segments);
-    Predicate<List<Boolean>> read =
-        batch -> {
-          asked.countDown();
-          batch.add(assertDoesNotThrow(() -> asked.await(30, TimeUnit.SECONDS)));
-          return false;
-        };
-    List<ReadAhead<List<Boolean>>> readers =
-        Stream.generate(() -> new ReadAhead<>(ArrayList::new, read)).limit(segments).toList();
 
-    readers.forEach(reader -> assertEquals(List.of(true), reader.next()));
+    List<Boolean> answers =
+        HeadStart.openAll(
+            Collections.nCopies(segments, asked),
+            latch -> {
+              latch.countDown();
+              return assertDoesNotThrow(() -> latch.await(30, TimeUnit.SECONDS));
+            });
+
+    assertEquals(Collections.nCopies(segments, true), answers);
   }
 }
