@@ -1,5 +1,7 @@
 package dev.hindsight.copy;
 
+import java.util.List;
+import dev.hindsight.core.Decoder;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -63,7 +65,7 @@ final class CopyMaintenance implements AutoCloseable {
   private static final long FUTILE_REST_SECONDS = 8;
 
   /** See {@link ServingCopies#anticipate}. */
-  private record Outlook(long leastTriples, BooleanSupplier loadingHere, LoadWatch loads) {}
+  private record Outlook(long leastTriples, RunningLoads running, LoadWatch loads) {}
 
   /** One of the ways in which a copy gets its base. */
   private interface Founding {
@@ -146,8 +148,23 @@ final class CopyMaintenance implements AutoCloseable {
     }
   }
 
-  void anticipate(long leastTriples, int gateways, BooleanSupplier loadingHere) {
-    outlook = new Outlook(leastTriples, loadingHere, new LoadWatch(gateways));
+  void anticipate(long leastTriples, List<String> gateways, BooleanSupplier loadingHere) {
+    RunningLoads running = new RunningLoads(network, gateways, loadingHere);
+    outlook = new Outlook(leastTriples, running, new LoadWatch(gateways.size()));
+  }
+
+  /** Takes the rest of another gateway's {@link RunningLoads#NOTICE}. */
+  byte[] hearOfLoads(Decoder notice) {
+    Outlook known = outlook;
+    if (known != null) {
+      known.running.hear(notice, Time.nanos());
+    }
+    return new byte[0];
+  }
+
+  boolean isAmidLoads() {
+    Outlook known = outlook;
+    return known != null && known.loads.isAmidLoads();
   }
 
   /** Whether queries are coming. */
@@ -241,7 +258,7 @@ final class CopyMaintenance implements AutoCloseable {
         Time.nanos(),
         held.sizes().triples(catalog),
         isLarge(catalog),
-        known.loadingHere.getAsBoolean());
+        known.running.anyAt(Time.nanos()));
   }
 
   private boolean isLarge(Catalog catalog) {

@@ -46,6 +46,7 @@ final class CopyRequests implements Network.Handler {
           expect(ShardBatch.decode(in.bytes()))
               .handle((_, _) -> new byte[0])
               .completeOnTimeout(new byte[1], LoadNotices.POLL_MILLIS, TimeUnit.MILLISECONDS);
+      case RunningLoads.NOTICE -> CompletableFuture.completedFuture(maintenance.hearOfLoads(in));
       case BuildHelpService.JOIN -> maintenance.help.join(in);
       case BuildHelpService.TASK -> maintenance.help.task(in);
       case BuildHelpService.LEAVE ->

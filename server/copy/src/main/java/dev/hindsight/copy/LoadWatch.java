@@ -15,7 +15,7 @@ final class LoadWatch {
 
   private static final long FOLLOWERS_QUIET_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** Most loads then go through other gateways, and show only as they commit. */
+  /** A build then takes every gateway, so it waits out a client's pause between two loads. */
   private static final long CROWDS_QUIET_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long AFTERMATH_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -32,6 +32,8 @@ final class LoadWatch {
   private final boolean follows;
   private long triples = -1;
   private boolean watching;
+  private boolean hasBeenBusy;
+  private volatile boolean isAmidLoads;
   private long busyNanos;
 
   LoadWatch(int gateways) {
@@ -41,20 +43,27 @@ final class LoadWatch {
   /**
    * @param countedTriples as the catalog's statistics have them, which only large writes move
    * @param isLarge whether the cluster is more than a trial
-   * @param loadingHere whether a load is passing through this gateway
+   * @param loading whether a load is passing through any gateway
    */
-  Phase at(long nanos, long countedTriples, boolean isLarge, boolean loadingHere) {
+  Phase at(long nanos, long countedTriples, boolean isLarge, boolean loading) {
     boolean grown = triples >= 0 && countedTriples > triples && isLarge;
     triples = countedTriples;
     watching |= grown;
-    if (grown || loadingHere) {
+    if (grown || loading) {
+      hasBeenBusy = true;
       busyNanos = nanos;
     }
     long endedNanos = nanos - busyNanos - (follows ? FOLLOWERS_QUIET_NANOS : CROWDS_QUIET_NANOS);
+    isAmidLoads = hasBeenBusy && endedNanos < 0;
     watching &= endedNanos < AFTERMATH_NANOS;
     if (!watching) {
       return Phase.NOTHING;
     }
     return endedNanos >= 0 ? Phase.FINISH : follows ? Phase.FOLLOW : Phase.NOTHING;
+  }
+
+  /** Whether loads are running, or may only be pausing. For any thread. */
+  boolean isAmidLoads() {
+    return isAmidLoads;
   }
 }

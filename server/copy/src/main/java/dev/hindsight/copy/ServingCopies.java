@@ -42,7 +42,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
   private final HeldCopies held;
   private final CopyMaintenance maintenance;
   private final LoadNotices notices;
-  private final int gatewayCount;
+  private final List<String> gateways;
 
   private ServingCopies(
       Network network,
@@ -55,7 +55,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     maintenance =
         new CopyMaintenance(
             network, ledger, settings, CopyProfile.ofGateway(), placement, folder, held, threads);
-    gatewayCount = gateways.size();
+    this.gateways = gateways;
     notices = new LoadNotices(network, gateways, settings);
   }
 
@@ -102,7 +102,12 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
    * @param loadingHere whether a load is passing through this gateway
    */
   public void anticipate(long leastTriples, BooleanSupplier loadingHere) {
-    maintenance.anticipate(leastTriples, gatewayCount, loadingHere);
+    maintenance.anticipate(leastTriples, gateways, loadingHere);
+  }
+
+  /** Whether bulk loads are running anywhere in the cluster. */
+  public boolean isAmidLoads() {
+    return maintenance.isAmidLoads();
   }
 
   /** How many requests of other gateways' builds it has worked on. */

@@ -220,7 +220,7 @@ final class CopyCluster implements AutoCloseable {
     ShardViews none = (_, _, _, _) -> CompletableFuture.failedFuture(new IllegalStateException());
     return keep(
         StoreTables.start(
-            network,
+            toPeers.apply(network),
             ledger,
             none,
             Confinement.NONE,

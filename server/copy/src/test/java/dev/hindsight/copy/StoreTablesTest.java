@@ -1,5 +1,11 @@
 package dev.hindsight.copy;
 
+import java.util.stream.IntStream;
+import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.copy.parts.TableRequest;
+import dev.hindsight.wire.Service;
+import dev.hindsight.core.Decoder;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -144,6 +150,45 @@ class StoreTablesTest {
     write(List.of(), 5, 5);
 
     await(second, HALF, now());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, Integer.MAX_VALUE})
+  void holdersShareTheBuildOfALargePartWhichOutlastsAHelperThatFails(int tasksBeforeFailing) {
+    gateway = cluster.holder("first", CopyCluster.SETTINGS);
+    AtomicInteger asked = new AtomicInteger();
+    LocalNetworks.Filter failing =
+        (_, service, request) -> {
+          if (service == Service.TABLES
+              && isTask(new Decoder(request))
+              && asked.getAndIncrement() >= tasksBeforeFailing) {
+            throw new HindsightException(ErrorCode.NODE_UNREACHABLE, "it has died");
+          }
+          return true;
+        };
+    cluster.toPeers = network -> LocalNetworks.filtered(network, failing);
+    StoreTables first = cluster.tables("a");
+    StoreTables second = cluster.tables("guest");
+    List<Quad> quads =
+        IntStream.range(0, 150_000)
+            .mapToObj(i -> new Quad(Term.iri("urn:" + random.nextLong()), P, Term.integer(i), GRAPHS.getFirst()))
+            .toList();
+    gateway.writer.write(Write.of(List.of(), List.of(), quads)).join();
+    model.addAll(quads);
+    PartPlacement both = new PartPlacement(WHOLE, List.of("a"), List.of("guest"));
+    gateway.ledger.amend(PartPlacement.setting(0, List.of(both))).join();
+
+    await(first, WHOLE, now());
+    await(second, WHOLE, now());
+    assertTrue(asked.get() > 0, "no task was shared");
+  }
+
+  private static boolean isTask(Decoder request) {
+    if (request.oneOf(TableRequest.values()) != TableRequest.TO_PART) {
+      return false;
+    }
+    assertEquals(WHOLE, new StorePart(request.natural(), new KeyRange(request.number(), request.number())));
+    return new Decoder(request.bytes()).natural() == BuildHelpService.TASK;
   }
 
   @Test

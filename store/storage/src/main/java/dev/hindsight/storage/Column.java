@@ -14,6 +14,7 @@ import java.io.IOException;
 final class Column {
   private static final int BLOCK_BITS = 7;
   static final int BLOCK = 1 << BLOCK_BITS;
+  static final int MOST_BLOCK_BYTES = BLOCK * Long.BYTES;
   private static final int WIDTH_BITS = 6;
 
   private final SegmentBytes file;
@@ -49,7 +50,7 @@ final class Column {
 
   /** A buffer for {@link #scan}. */
   static byte[] newScratch() {
-    return new byte[BLOCK * Long.BYTES];
+    return new byte[MOST_BLOCK_BYTES];
   }
 
   /**
@@ -90,7 +91,7 @@ final class Column {
 
   /** The same for their blocks, and what lies between those. It may block. */
   Prefetch prefetchBlocks(int from, int to) {
-    return new Prefetch(file, positionOf(from), positionOf(to - 1) + BLOCK * Long.BYTES);
+    return new Prefetch(file, positionOf(from), positionOf(to - 1) + MOST_BLOCK_BYTES);
   }
 
   /** The numbers at some indexes, read so that their cache misses overlap. */

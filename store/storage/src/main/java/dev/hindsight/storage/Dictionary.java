@@ -232,10 +232,15 @@ final class Dictionary {
     private final Slice whole = new Slice();
     private final @Nullable UsedTerms used;
     private final Prefetch ahead;
+    private final int last;
     private int following;
+
+    /** The ordinal at which it next asks for the positions of blocks to come. */
+    private int nextLook;
 
     Scan(int first, int last, @Nullable UsedTerms used) {
       this.used = used;
+      this.last = last;
       following = first;
       int after = (last - 1) / BLOCK + 1;
       long start = blocks.getLong((first - 1) / BLOCK);
@@ -254,6 +259,10 @@ final class Dictionary {
       if (enters) {
         long position = blocks.getLong((ordinal - 1) / BLOCK);
         ahead.reach(position);
+        if (ordinal >= nextLook) {
+          nextLook = (int) Math.min(Integer.MAX_VALUE, (long) ordinal + Column.BLOCK * BLOCK / 2);
+          ahead.alsoBlockOf(blocks, (int) Math.min(last - 1, ordinal + (long) Column.BLOCK * BLOCK) / BLOCK);
+        }
         in.enter((ordinal - 1) / BLOCK, position);
       }
       if ((enters && index > 0) || in.stride > Reader.MOST_STRIDE) {

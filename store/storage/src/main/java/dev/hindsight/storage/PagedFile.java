@@ -28,6 +28,10 @@ final class PagedFile implements SegmentBytes {
     /** Hears that the pages from one on and below another will soon be needed. */
     default void willLoad(PageTable tickets, int firstPage, int endPage) {}
 
+    default boolean isCrowded() {
+      return false;
+    }
+
     default @Nullable HindsightException damage() {
       return null;
     }
@@ -97,6 +101,11 @@ final class PagedFile implements SegmentBytes {
       int endPage = (int) Math.ceilDiv(Math.min(to, size), PAGE_BYTES);
       source.willLoad(tickets, (int) (from >>> PAGE_BITS), endPage);
     }
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return source.isCrowded();
   }
 
   private boolean stillHolds(int page, long ticket) {

@@ -6,7 +6,7 @@ package dev.hindsight.storage;
  */
 final class Prefetch {
   private static final int STEP_BYTES = LentSegments.MOST_READ_BYTES;
-  private static final int AHEAD_BYTES = 3 * STEP_BYTES;
+  private static final int USUAL_STEPS_AHEAD = 3;
 
   private final SegmentBytes file;
   private final long end;
@@ -22,11 +22,22 @@ final class Prefetch {
 
   /** Hears where the reader is. */
   void reach(long position) {
-    long wanted = Math.min(end, position + AHEAD_BYTES);
+    long wanted = Math.min(end, position + (file.isCrowded() ? 1 : USUAL_STEPS_AHEAD) * STEP_BYTES);
     if (asked < wanted) {
       long from = Math.max(asked, position);
       asked = Math.min(end, Math.ceilDiv(wanted, STEP_BYTES) * STEP_BYTES);
       file.willRead(from, asked);
+    }
+  }
+
+  /**
+   * Also fetches the block with some index of a column. A block is written once it is full, so that
+   * of a column which grows slowly may lie far ahead of what it describes.
+   */
+  void alsoBlockOf(Column column, int index) {
+    long position = column.positionOf(index);
+    if (position + Column.MOST_BLOCK_BYTES > asked) {
+      file.willRead(position, position + Column.MOST_BLOCK_BYTES);
     }
   }
 }

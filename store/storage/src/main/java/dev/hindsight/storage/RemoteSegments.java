@@ -32,6 +32,9 @@ public final class RemoteSegments implements AutoCloseable {
   private static final int RUN_PAGES = LentSegments.MOST_READ_BYTES / PAGE_BYTES;
   private static final int MOST_RUNS_AHEAD = 6;
 
+  /** Pages are given up once the room for those on their way could have been filled so often. */
+  private static final int ABANDONED_AFTER_TURNOVERS = 4;
+
   /**
    * A segment up to this size is fetched whole as it is opened, in one round trip. Page by page it
    * would take dozens, each through two event loops that may be full of queries.
@@ -61,6 +64,9 @@ public final class RemoteSegments implements AutoCloseable {
     final Supplier<byte[]> bytes;
     final int runsAhead;
 
+    /** The bytes that had been asked for ahead by then. */
+    long askedAt;
+
     Run(Pages file, int firstPage, int count, int runsAhead) {
       long offset = (long) firstPage << PAGE_BITS;
       this.file = file;
@@ -87,6 +93,8 @@ public final class RemoteSegments implements AutoCloseable {
   private final SequencedSet<Run> unread = new LinkedHashSet<>();
 
   private long unreadBytes;
+  private long askedBytes;
+  private volatile boolean crowded;
 
   /** The cache takes memory only as it fills. */
   public RemoteSegments(long cacheBytes) {
@@ -217,12 +225,24 @@ public final class RemoteSegments implements AutoCloseable {
           coming.put(page, run);
           unread.add(run);
           unreadBytes += run.length;
+          askedBytes += run.length;
+          run.askedAt = askedBytes;
         }
         page = run == null ? page + 1 : run.endPage();
       }
-      while (unreadBytes > mostUnreadBytes) {
+      while (unreadBytes > mostUnreadBytes || (unreadBytes > 0 && isAbandoned(unread.getFirst()))) {
         take(unread.getFirst());
       }
+      crowded = unreadBytes > mostUnreadBytes / 2;
+    }
+
+    private boolean isAbandoned(Run run) {
+      return askedBytes - run.askedAt > ABANDONED_AFTER_TURNOVERS * mostUnreadBytes;
+    }
+
+    @Override
+    public boolean isCrowded() {
+      return crowded;
     }
 
     private @Nullable Run runWith(int page) {

@@ -69,6 +69,11 @@ final class RowScan implements QuadSource.RowReader {
         blocks.reach(index.values.positionOf(row));
         if (startTable != null) {
           startTable.reach(index.starts.entryOf(nextKey));
+          if (keyAt == keyCount) {
+            int later = Math.min(endKey - 1, nextKey + 2 * Column.BLOCK - 1);
+            blocks.alsoBlockOf(index.keys, later);
+            blocks.alsoBlockOf(index.starts, later + 1);
+          }
         }
         if (tagTable != null) {
           tagTable.reach(index.tags.entryOf(row));

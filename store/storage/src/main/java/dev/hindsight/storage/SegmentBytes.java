@@ -24,6 +24,11 @@ sealed interface SegmentBytes permits CopiedFile, PagedFile {
   /** Says that a stretch will soon be read, so that it can be on its way. It does not block. */
   default void willRead(long from, long to) {}
 
+  /** Whether so much is on its way that readers should not ask far ahead. */
+  default boolean isCrowded() {
+    return false;
+  }
+
   /** What a read has found, if one has failed. */
   @Nullable HindsightException damage();
 

@@ -263,6 +263,14 @@ public final class StoreTables implements ShardViews, AutoCloseable {
             ? super.call(node, Service.TABLES, TableRequest.toPart(part, request), timeoutMillis)
             : super.call(node, service, request, timeoutMillis);
       }
+
+      /** Only the tasks of a shared build come this way. */
+      @Override
+      public CompletableFuture<byte[]> callApart(
+          String node, Service service, byte[] request, long timeoutMillis) {
+        return network.callApart(
+            node, Service.TABLES, TableRequest.toPart(part, request), timeoutMillis);
+      }
     };
   }
 

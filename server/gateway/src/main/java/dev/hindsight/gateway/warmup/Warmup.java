@@ -169,7 +169,7 @@ public final class Warmup implements AutoCloseable {
     return new Observation(
         Time.nanos(),
         host.requests.getAsLong(),
-        host.working.getAsBoolean(),
+        host.working.getAsBoolean() || host.copies.isAmidLoads(),
         catalog.version(),
         hasData(catalog),
         host.copies.isAwaited(),

@@ -1,0 +1,68 @@
+package dev.hindsight.copy;
+
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
+import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Knows whether a bulk load is passing through any gateway. From level 3, each tells the others
+ * while one is. Commits do not show that, since minutes may pass between two.
+ */
+final class RunningLoads {
+  static final int NOTICE = 7;
+
+  private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** A gateway that is loading is busy, so its notices may be late. */
+  private static final long BELIEVED_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Network network;
+  private final List<String> gateways;
+  private final BooleanSupplier loadingHere;
+
+  /** When each other gateway that is loading last said so. */
+  private final Map<String, Long> heard = new ConcurrentHashMap<>();
+
+  // The asking thread's own.
+  private boolean told;
+  private long toldNanos;
+
+  RunningLoads(Network network, List<String> gateways, BooleanSupplier loadingHere) {
+    this.network = network;
+    this.gateways = gateways;
+    this.loadingHere = loadingHere;
+  }
+
+  /** One thread asks several times a second, which also keeps the other gateways informed. */
+  boolean anyAt(long nanos) {
+    boolean here = loadingHere.getAsBoolean();
+    boolean isDue = here ? !told || nanos - toldNanos >= REPEAT_NANOS : told;
+    if (isDue && network.level() >= Release.THIRD_LEVEL) {
+      byte[] notice = new Encoder().number(NOTICE).string(network.self()).bool(here).toBytes();
+      gateways.stream()
+          .filter(name -> !name.equals(network.self()))
+          .forEach(name -> network.tell(name, Service.COPY, notice));
+      told = here;
+      toldNanos = nanos;
+    }
+    heard.values().removeIf(then -> nanos - then > BELIEVED_NANOS);
+    return here || !heard.isEmpty();
+  }
+
+  /** Takes the rest of a notice. For any thread. */
+  void hear(Decoder notice, long nanos) {
+    String gateway = notice.string();
+    if (notice.bool()) {
+      heard.put(gateway, nanos);
+    } else {
+      heard.remove(gateway);
+    }
+  }
+}
