@@ -9,4 +9,4 @@ Status: fixed
   - Each batch of rows was also handed to a virtual thread and back, and both had to wait for a core.
   - On one or two cores, all but one of a first build's threads had a lowered priority, which is meant for work that nothing waits for.
 - **Fix.** A segment of up to 2 MiB is fetched whole, in one round trip, before the load takes its turn. A batch that no other thread has begun is read by the one that needs it. A build's threads have the priority of the event loops.
-- **Test.** `LentSegmentsTest.aSmallSegmentTakesOneRoundTrip`, `ReadAheadTest`, and `WorkersTest.noThreadGivesWayToTheEventLoops`, which can fail only on one or two cores.
+- **Test.** `LentSegmentsTest.aSmallSegmentTakesOneRoundTrip`, `HeadStartTest`, and `WorkersTest.noThreadGivesWayToTheEventLoops`, which can fail only on one or two cores.

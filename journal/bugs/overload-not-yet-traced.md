@@ -10,7 +10,7 @@ All were found by runs of the benchmark or of overload checks. Reruns were one e
 | At five times the peak, 47% of the peak was served, and refusals took 1.7 s. | A refusal costs about an eighth of a query, and a profile showed little of that in Java. One node with a peak of 4,100 a second served 2,850 of 24,000, and refusals waited 7 s in the driver. | `FullPoolTest.fiveTimesThePeakStillHasThePeakServed`, expected to fail. It is a model, and is given that cost. |
 | Four gateways refused 78% of a closed loop on 256 connections, and three queries failed. | The failures are unexplained. | `BriefWorkTest.manyClientsThatEachAwaitTheirAnswerAreNotRefused`, expected to fail |
 | One client's long queries made another's panels 5.5 times slower. | Not reproduced. Beside eight endless queries, panels from views, the copy and the stores took up to 1.5 times as long. Beside eight streams of 0.1 s queries they took up to 1.8 times. | None |
-| A saturated cluster had no serving copy after 140 s. | Probably [the build's reads in turn](../large-copies.md#a-build-under-overload), which were fixed. On full cores, small copies now came in 3 to 15 s. Beside 128 clients in a closed loop on three busy cores, a copy of three million triples served after 7 s. The large run was not repeated. | `ReadAheadTest` guards that fix. |
+| A saturated cluster had no serving copy after 140 s. | Probably [the build's reads in turn](../large-copies.md#a-build-under-overload), which were fixed. On full cores, small copies now came in 3 to 15 s. Beside 128 clients in a closed loop on three busy cores, a copy of three million triples served after 7 s. The large run was not repeated. | `HeadStartTest` guards that fix. |
 | A patch waited 20 s beside stalled readers of a nearly full copy. | The pauses of `RewriteThrottle`, which are [now shorter](copy-passes-its-slack.md). It was not run again. | None |
 
 One more is a deliberate bound: an unread answer breaks off once its client's share of the disk is full.

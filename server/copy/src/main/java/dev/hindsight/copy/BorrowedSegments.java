@@ -1,6 +1,5 @@
 package dev.hindsight.copy;
 
-import dev.hindsight.core.Release;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -9,6 +8,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.compact.Part;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.LentSegments;
 import dev.hindsight.storage.RemoteSegments;

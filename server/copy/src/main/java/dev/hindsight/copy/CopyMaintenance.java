@@ -1,13 +1,12 @@
 package dev.hindsight.copy;
 
-import java.util.List;
-import dev.hindsight.core.Decoder;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.copy.HeldCopies.Kept;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
@@ -18,6 +17,7 @@ import dev.hindsight.wire.Network;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -1,11 +1,5 @@
 package dev.hindsight.copy;
 
-import java.util.stream.IntStream;
-import dev.hindsight.wire.LocalNetworks;
-import dev.hindsight.copy.parts.TableRequest;
-import dev.hindsight.wire.Service;
-import dev.hindsight.core.Decoder;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -19,12 +13,16 @@ import dev.hindsight.catalog.PartPlacement;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.StorePart;
 import dev.hindsight.copy.parts.StoreTables;
+import dev.hindsight.copy.parts.TableRequest;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Write;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -32,7 +30,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -171,7 +171,13 @@ class StoreTablesTest {
     StoreTables second = cluster.tables("guest");
     List<Quad> quads =
         IntStream.range(0, 150_000)
-            .mapToObj(i -> new Quad(Term.iri("urn:" + random.nextLong()), P, Term.integer(i), GRAPHS.getFirst()))
+            .mapToObj(
+                i ->
+                    new Quad(
+                        Term.iri("urn:" + random.nextLong()),
+                        P,
+                        Term.integer(i),
+                        GRAPHS.getFirst()))
             .toList();
     gateway.writer.write(Write.of(List.of(), List.of(), quads)).join();
     model.addAll(quads);
@@ -187,7 +193,8 @@ class StoreTablesTest {
     if (request.oneOf(TableRequest.values()) != TableRequest.TO_PART) {
       return false;
     }
-    assertEquals(WHOLE, new StorePart(request.natural(), new KeyRange(request.number(), request.number())));
+    assertEquals(
+        WHOLE, new StorePart(request.natural(), new KeyRange(request.number(), request.number())));
     return new Decoder(request.bytes()).natural() == BuildHelpService.TASK;
   }
 

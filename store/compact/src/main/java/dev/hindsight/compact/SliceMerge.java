@@ -1,6 +1,5 @@
 package dev.hindsight.compact;
 
-import dev.hindsight.storage.QuadSource;
 import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.HeadStart;
 import dev.hindsight.compact.table.ChunkWriter;
@@ -10,6 +9,7 @@ import dev.hindsight.compact.table.Sources;
 import dev.hindsight.compact.table.Table;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.storage.QuadSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -73,11 +73,12 @@ final class SliceMerge {
   }
 
   /**
-   * @param subjects takes the rows that these add to the table of graphs, some at a time, and
-   *     keeps none of them
+   * @param subjects takes the rows that these add to the table of graphs, some at a time, and keeps
+   *     none of them
    */
   void run(Slice slice, Consumer<Rows> subjects, Sink sink) {
-    List<Reader> readers = new ArrayList<>(HeadStart.openAll(slice.shares, share -> new Reader(slice, share)));
+    List<Reader> readers =
+        new ArrayList<>(HeadStart.openAll(slice.shares, share -> new Reader(slice, share)));
     Columns columns = new Columns(subjects);
     readers.removeIf(reader -> !reader.fill(columns));
     RunMerge runs = new RunMerge();

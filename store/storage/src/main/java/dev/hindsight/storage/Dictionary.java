@@ -1,12 +1,12 @@
 package dev.hindsight.storage;
 
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.Tables.Ints;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A segment's terms in byte order, numbered from 1.
@@ -261,7 +261,8 @@ final class Dictionary {
         ahead.reach(position);
         if (ordinal >= nextLook) {
           nextLook = (int) Math.min(Integer.MAX_VALUE, (long) ordinal + Column.BLOCK * BLOCK / 2);
-          ahead.alsoBlockOf(blocks, (int) Math.min(last - 1, ordinal + (long) Column.BLOCK * BLOCK) / BLOCK);
+          ahead.alsoBlockOf(
+              blocks, (int) Math.min(last - 1, ordinal + (long) Column.BLOCK * BLOCK) / BLOCK);
         }
         in.enter((ordinal - 1) / BLOCK, position);
       }

@@ -84,8 +84,8 @@ final class PageCache {
   }
 
   /**
-   * Does as {@link #load} for the pages that some bytes fill, and returns their tickets.
-   * Many threads may be at it, so it takes the lock for many pages at once.
+   * Does as {@link #load} for the pages that some bytes fill, and returns their tickets. Many
+   * threads may be at it, so it takes the lock for many pages at once.
    */
   long[] loadAll(PageTable table, int firstPage, byte[] bytes) {
     long[] tickets = new long[Math.ceilDiv(bytes.length, PAGE_BYTES)];

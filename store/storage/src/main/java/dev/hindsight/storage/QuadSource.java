@@ -2,9 +2,7 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.file.Path;
-import java.util.BitSet;
 
 /**
  * Quads in the orders in which a copy is built from them. Terms are numbered from 1 in the order of

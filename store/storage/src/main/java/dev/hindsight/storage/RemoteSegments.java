@@ -1,28 +1,26 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
-import dev.hindsight.core.Slice;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
 import static dev.hindsight.storage.PageCache.NO_TICKET;
 import static dev.hindsight.storage.PageCache.PAGE_BITS;
 import static dev.hindsight.storage.PageCache.PAGE_BYTES;
 
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@link LentSegments} where they lie, through one cache of pages. Of a large segment, little
@@ -175,8 +173,8 @@ public final class RemoteSegments implements AutoCloseable {
   }
 
   /**
-   * A miss that no reader has announced fetches twice as many pages as lie in the cache right before
-   * it, or one. Once that is a whole run, more and more of the next are asked for too.
+   * A miss that no reader has announced fetches twice as many pages as lie in the cache right
+   * before it, or one. Once that is a whole run, more and more of the next are asked for too.
    */
   private final class Pages implements PagedFile.Source {
     private final long size;

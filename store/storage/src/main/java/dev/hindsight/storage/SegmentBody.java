@@ -1,11 +1,11 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Term;
-import dev.hindsight.core.Slice;
-import java.util.function.Predicate;
-import java.util.BitSet;
-import java.util.Arrays;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Slice;
+import dev.hindsight.core.Term;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Predicate;
 
 /** The parts of a segment that hold its quads. */
 record SegmentBody(

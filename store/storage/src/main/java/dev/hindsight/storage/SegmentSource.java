@@ -1,14 +1,7 @@
 package dev.hindsight.storage;
 
-import dev.hindsight.core.Slice;
-import dev.hindsight.core.Term;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.SegmentAllocator;
-import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The quads that a segment inserts under some predicates, less those that are no longer held. */
@@ -124,7 +117,13 @@ final class SegmentSource implements QuadSource {
   public RowReader rows(int predicate, boolean backward, int fromKey, int endKey) {
     RowReader rows =
         new RowScan(
-            body, cleared, deleted, ordinalOf(predicate), backward, boundOf(fromKey), boundOf(endKey));
+            body,
+            cleared,
+            deleted,
+            ordinalOf(predicate),
+            backward,
+            boundOf(fromKey),
+            boundOf(endKey));
     UsedTerms numbering = used;
     return numbering == null
         ? rows

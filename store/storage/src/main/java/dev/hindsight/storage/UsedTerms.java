@@ -1,8 +1,8 @@
 package dev.hindsight.storage;
 
-import java.lang.foreign.Arena;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.lang.foreign.ValueLayout;

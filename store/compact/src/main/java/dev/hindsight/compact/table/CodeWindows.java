@@ -42,7 +42,10 @@ final class CodeWindows {
   /** By word of the marks, how many come before it. */
   private int[] ranks = {};
 
-  /** Sets the base and the shift, for the codes of so many rows. With a {@code spare} of 1, one code more must fit. */
+  /**
+   * Sets the base and the shift, for the codes of so many rows. With a {@code spare} of 1, one code
+   * more must fit.
+   */
   void choose(int[] numbers, int size, int rows, int spare) {
     int least = size == 0 ? 0 : numbers[0];
     int most = least;

@@ -72,7 +72,13 @@ record Codebook(int base, long windows, int count, int shift, int width) {
    * @param spare whether one code more than the greatest must fit too
    */
   static int write(
-      int[] numbers, int size, int rows, boolean spare, CodeWindows windows, BitBuffer out, Encoder header) {
+      int[] numbers,
+      int size,
+      int rows,
+      boolean spare,
+      CodeWindows windows,
+      BitBuffer out,
+      Encoder header) {
     windows.choose(numbers, size, rows, spare ? 1 : 0);
     int at = out.align(Integer.BYTES);
     int width = Memory.widthOf(windows.encode(numbers, size, out) + (spare ? 1L : 0));

@@ -12,7 +12,9 @@ final class DistinctInts {
   /** {@code place + 1 << 32 | number}, with linear probing. At most a quarter is full. */
   private long[] slots = new long[LEAST_SLOTS];
 
-  /** Replaces the first so many numbers of a column, of which none is negative, with their places. */
+  /**
+   * Replaces the first so many numbers of a column, of which none is negative, with their places.
+   */
   DistinctInts(int[] column, int size) {
     int same = 0;
     while (same < size && column[same] == column[0]) {

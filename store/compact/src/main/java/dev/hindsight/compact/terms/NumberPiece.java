@@ -158,7 +158,9 @@ final class NumberPiece extends Piece {
     /** By place and letter, its digit. A place that does not vary has no weight. */
     private final byte[] values = new byte[(MOST_LENGTH + 1) << Byte.SIZE];
 
-    /** The end of the last {@link #reach}, if just the letters of its terms have been seen; or -1. */
+    /**
+     * The end of the last {@link #reach}, if just the letters of its terms have been seen; or -1.
+     */
     private int notedEnd = -1;
 
     /** The end of the terms from one on that can be a piece. */
@@ -207,14 +209,17 @@ final class NumberPiece extends Piece {
     }
 
     /**
-     * Where a piece may begin, if none does at a term. Trying each term of a text would read them all
-     * several times. But a piece that began soon after it would also hold some terms further on.
+     * Where a piece may begin, if none does at a term. Trying each term of a text would read them
+     * all several times. But a piece that began soon after it would also hold some terms further
+     * on.
      */
     int firstPossible(TermBuffer terms, int from) {
       int probe = from + LEAST_TERMS - PROBED_TERMS;
       return probe >= terms.count
           ? terms.count
-          : reach(terms, probe, Math.min(terms.count, probe + PROBED_TERMS)) < probe + PROBED_TERMS ? probe + 1 : from;
+          : reach(terms, probe, Math.min(terms.count, probe + PROBED_TERMS)) < probe + PROBED_TERMS
+              ? probe + 1
+              : from;
     }
 
     /** The prefix that a piece from a term on would have at best. */
@@ -222,7 +227,10 @@ final class NumberPiece extends Piece {
       return terms.shared(from, Math.min(terms.count, from + LEAST_TERMS) - 1);
     }
 
-    /** Writes terms that {@link #reach} allows, right after it if it was called, and adds to the header. */
+    /**
+     * Writes terms that {@link #reach} allows, right after it if it was called, and adds to the
+     * header.
+     */
     void write(TermBuffer terms, int from, int to, BitBuffer out, Encoder header) {
       int longest = from;
       for (int term = from; term < to; term++) {

@@ -1,21 +1,17 @@
 package dev.hindsight.compact.terms;
 
-import dev.hindsight.storage.TermScan;
-import dev.hindsight.core.ByteWords;
-import static java.util.Objects.requireNonNull;
-
 import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
-import dev.hindsight.compact.memory.PackedSequence;
 import dev.hindsight.compact.memory.HeadStart;
+import dev.hindsight.core.ByteWords;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.storage.QuadSource;
+import dev.hindsight.storage.TermScan;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;

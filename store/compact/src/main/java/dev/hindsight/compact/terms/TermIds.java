@@ -1,12 +1,10 @@
 package dev.hindsight.compact.terms;
 
-import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
-import dev.hindsight.compact.memory.PackedSequence;
+import dev.hindsight.compact.memory.Memory;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -26,7 +24,10 @@ public final class TermIds {
     pages = new long[(count >>> IdPage.SIZE_BITS) + 1];
   }
 
-  /** Adds the next page, and overwrites its ids. The first has a place for ordinal 0, which no term has. */
+  /**
+   * Adds the next page, and overwrites its ids. The first has a place for ordinal 0, which no term
+   * has.
+   */
   void addPage(int[] ids, int size, BitBuffer out) {
     add(IdPage.write(ids, size, out, memory));
   }
@@ -56,8 +57,9 @@ public final class TermIds {
   }
 
   /**
-   * Replaces the first so many ordinals with their ids. Each read of memory has a loop of its own, since many more cache
-   * misses overlap when few instructions lie between them. The two arrays are scratch.
+   * Replaces the first so many ordinals with their ids. Each read of memory has a loop of its own,
+   * since many more cache misses overlap when few instructions lie between them. The two arrays are
+   * scratch.
    */
   public void replace(int[] ordinals, int size, long[] entries, long[] words) {
     long[] all = pages;

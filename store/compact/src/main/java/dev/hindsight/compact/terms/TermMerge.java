@@ -4,7 +4,6 @@ import dev.hindsight.compact.memory.Allocator;
 import dev.hindsight.compact.memory.BitBuffer;
 import dev.hindsight.compact.memory.Blob;
 import dev.hindsight.compact.memory.Helper;
-import dev.hindsight.compact.memory.PackedSequence;
 import dev.hindsight.compact.memory.SharedTasks;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Decoder;
@@ -55,8 +54,7 @@ public final class TermMerge implements AutoCloseable {
     long terms = searches.termCount();
     long wanted =
         Math.max(
-            (long) RANGES_PER_THREAD * workers.expectedThreads(),
-            terms / MOST_TERMS_PER_RANGE);
+            (long) RANGES_PER_THREAD * workers.expectedThreads(), terms / MOST_TERMS_PER_RANGE);
     starts = searches.cut(Math.clamp(terms / LEAST_TERMS_PER_RANGE, 1, (int) wanted));
     numbers = new RangeMerge.Numbers[starts.length - 1];
   }
