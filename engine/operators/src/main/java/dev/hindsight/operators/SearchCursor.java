@@ -119,7 +119,7 @@ final class SearchCursor implements ShardView.Cursor {
     }
     if (!hasServed) {
       hasServed = true;
-      view.textIndexes().served(view.indexScope(predicate));
+      view.served(predicate);
     }
     int at = from;
     while (at < to) {

@@ -54,9 +54,6 @@ final class Copy {
 
   final Path folder;
 
-  /** Whether it was begun only to follow loads, so that most of its ids will be out of order. */
-  volatile boolean isDraft;
-
   final CopyProfile profile;
   final StagedLoads loads = new StagedLoads(this);
   final CopyFiles files = new CopyFiles(this);

@@ -50,9 +50,6 @@ final class CopyMaintenance implements AutoCloseable {
 
   private static final long LEAST_WORN_BYTES = 4 << 20;
 
-  /** A copy that was begun amid its first loads is rebuilt unless they added next to nothing. */
-  private static final int BYTES_PER_BYTE_ADDED_TO_DRAFT = 64;
-
   /** A smaller part of a store is built before the other holders would be ready to help. */
   private static final long LEAST_SHARED_PART_BYTES = 1 << 20;
 
@@ -111,7 +108,6 @@ final class CopyMaintenance implements AutoCloseable {
 
   private long restSeconds;
   private CopyScope tried = CopyScope.NOTHING;
-  private LoadWatch.Phase phase = LoadWatch.Phase.NOTHING;
   private boolean begun;
   private long ticks;
 
@@ -150,7 +146,7 @@ final class CopyMaintenance implements AutoCloseable {
 
   void anticipate(long leastTriples, List<String> gateways, BooleanSupplier loadingHere) {
     RunningLoads running = new RunningLoads(network, gateways, loadingHere);
-    outlook = new Outlook(leastTriples, running, new LoadWatch(gateways.size()));
+    outlook = new Outlook(leastTriples, running, new LoadWatch());
   }
 
   /** Takes the rest of another gateway's {@link RunningLoads#NOTICE}. */
@@ -224,10 +220,8 @@ final class CopyMaintenance implements AutoCloseable {
         askedNanos = Time.nanos();
       }
       queried = Time.nanos() - askedNanos < WANTED_NANOS;
-      LoadWatch.Phase before = phase;
-      phase = loadPhase();
-      boolean active = queried || phase != LoadWatch.Phase.NOTHING;
-      boolean woken = active && (!wanted || phase != before);
+      boolean active = loadsHaveJustEnded() || queried;
+      boolean woken = active && !wanted;
       if (++ticks % TICKS_PER_REVIEW == 0 || woken) {
         Kept serving = held.current();
         Copy outlived = serving != null && serving.copy().hasDroppedTerms() ? serving.copy() : null;
@@ -248,13 +242,13 @@ final class CopyMaintenance implements AutoCloseable {
     }
   }
 
-  private LoadWatch.Phase loadPhase() {
+  private boolean loadsHaveJustEnded() {
     Outlook known = outlook;
     Catalog catalog = ledger.latest();
     if (known == null || catalog == null) {
-      return LoadWatch.Phase.NOTHING;
+      return false;
     }
-    return known.loads.at(
+    return known.loads.haveJustEnded(
         Time.nanos(),
         held.sizes().triples(catalog),
         isLarge(catalog),
@@ -380,9 +374,6 @@ final class CopyMaintenance implements AutoCloseable {
   boolean isWorn(Copy copy) {
     long worn = copy.loads.curableWear();
     long bytes = copy.bytes();
-    if (copy.isDraft) {
-      return worn > bytes / BYTES_PER_BYTE_ADDED_TO_DRAFT;
-    }
     if (held.outOfRoom().equals(copy.scope())) {
       return worn > bytes / BYTES_PER_WORN_BYTE;
     }
@@ -415,7 +406,7 @@ final class CopyMaintenance implements AutoCloseable {
       buildAfterRest(catalog, share, share.reason(), true);
     } else if (!serving.copy().isSettledOn(share.scope())) {
       target = share.scope();
-    } else if (isWorn(serving.copy()) && (queried || phase != LoadWatch.Phase.FOLLOW)) {
+    } else if (isWorn(serving.copy())) {
       buildAfterRest(catalog, share, "the last was worn", false);
     } else {
       restSeconds = Time.nanos() - restUntilNanos > WANTED_NANOS ? 0 : restSeconds;
@@ -437,8 +428,6 @@ final class CopyMaintenance implements AutoCloseable {
     restUntilNanos = Time.nanos() + TimeUnit.SECONDS.toNanos(restSeconds);
     restSeconds = Math.clamp(2 * restSeconds, 1, MOST_REST_SECONDS);
     Kept kept = begin(share.scope(), folder.resolve(UUID.randomUUID().toString()));
-    boolean isDraft = !queried && phase == LoadWatch.Phase.FOLLOW;
-    kept.copy().isDraft = isDraft;
     long expectedBytes = held.sizes().bytes(catalog, share.scope());
     // A peer's copy has had the same writes, so it is no cure unless it was built since.
     Kept worn = urgent ? null : held.current();
@@ -448,8 +437,7 @@ final class CopyMaintenance implements AutoCloseable {
     boolean isLong = profile.isPart() ? expectedBytes >= LEAST_SHARED_PART_BYTES : isLarge(catalog);
     boolean shares = isLong && catalog.level() >= Release.THIRD_LEVEL;
     Founding founding =
-        () ->
-            kept.builder().build(peers, share.holders(), expectedBytes, urgent && !isDraft, shares);
+        () -> kept.builder().build(peers, share.holders(), expectedBytes, urgent, shares);
     threads.execute(() -> build(kept, founding, why));
   }
 

@@ -96,7 +96,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
   }
 
   /**
-   * Says from what size the cluster is more than a trial. From then on the copy follows loads
+   * Says from what size the cluster is more than a trial. From then on a copy is built after loads
    * although no query comes, and its builds are shared with the other gateways.
    *
    * @param loadingHere whether a load is passing through this gateway

@@ -8,23 +8,24 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LoadWatchTest {
   /**
    * A letter for each second: a load commits (c), is running here (r), or nothing happens. Each
-   * commit adds a triple, and two make a large cluster. The copy waits (.), follows (w) or is
-   * finished (F).
+   * commit adds a triple, and two make a large cluster. The gateway is idle (.), waits for the
+   * loads (w) or builds (B).
    */
   @ParameterizedTest
   @CsvSource({
-    "1, ..rc...rrcrrc............rr, .........wwwwFFFFFFFFFF....",
-    "9, ..rc...rrcrrc..c..............., ..................FFFFFFFFFF...",
+    "..rc...rrcrrc............rr, ..ww...wwwwwwwBBBBBBBBBB.ww",
+    "..cc.rrrrrrrrrrrrrrrr..., ...wwwwwwwwwwwwwwwwwwwBB",
   })
-  void followsLoadsOnlyOnceTheClusterIsLarge(int gateways, String events, String expected) {
-    LoadWatch watch = new LoadWatch(gateways);
+  void aCopyIsBuiltOnlyOnceLoadsHaveEndedAndTheClusterIsLarge(String events, String expected) {
+    LoadWatch watch = new LoadWatch();
     StringBuilder phases = new StringBuilder();
     long triples = 0;
     for (int second = 0; second < events.length(); second++) {
-      triples += events.charAt(second) == 'c' ? 1 : 0;
-      LoadWatch.Phase phase =
-          watch.at(second * 1_000_000_000L, triples, triples >= 2, events.charAt(second) == 'r');
-      phases.append(".wF".charAt(phase.ordinal()));
+      char event = events.charAt(second);
+      triples += event == 'c' ? 1 : 0;
+      boolean builds =
+          watch.haveJustEnded(second * 1_000_000_000L, triples, triples >= 2, event == 'r');
+      phases.append(builds ? 'B' : watch.isAmidLoads() ? 'w' : '.');
     }
     assertEquals(expected, phases.toString());
   }

@@ -154,18 +154,17 @@ class ServingCopiesTest {
   }
 
   @Test
-  void loadsHaveACopyBuiltWithNoQueryAndRebuiltOnceTheyEnd() {
+  void loadsHaveACopyBuiltWithNoQueryOnceTheyEnd() {
     CopyCluster.Holder first = cluster.holder("first", CopyCluster.SETTINGS);
     AtomicBoolean loading = new AtomicBoolean(true);
     first.copies.anticipate(LOADED / 2, loading::get);
-    while (first.copies.status().builds() == 0) {
+    for (int load = 0; load < 3; load++) {
       write(first, List.of(), List.of(), unique(P));
       Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(500));
     }
-    write(first, List.of(), List.of(), unique(P));
-    assertEquals(1, first.copies.status().builds());
+    assertEquals(0, first.copies.status().builds());
     loading.set(false);
-    while (first.copies.status().builds() == 1) {
+    while (first.copies.status().builds() == 0) {
       CopyCluster.pause();
     }
     assertExact(first.awaitCovered(P, A | B));

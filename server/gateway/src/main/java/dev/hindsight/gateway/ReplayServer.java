@@ -84,7 +84,7 @@ final class ReplayServer implements ReplayTarget {
             real.handover(),
             views,
             real.reasoner(),
-            real.copy(),
+            new UncountedCopy(real.copy()),
             new ServedCounts(),
             views::predictedMicros,
             real.writer(),

@@ -23,6 +23,7 @@ final class CompactView implements ShardView, Searchable {
   private final CompactStore store;
   private final Slice scratch = new Slice();
   private @Nullable Map<Integer, IndexSnapshot> indexes;
+  private boolean counts = true;
   private boolean closed;
 
   /** Keeps the compiler from dropping the reads that only warm the cache. */
@@ -84,7 +85,9 @@ final class CompactView implements ShardView, Searchable {
   public ShardView fork() {
     checkOpen();
     store.retain(root);
-    return new CompactView(root, terms, visibility.fork(), store);
+    CompactView fork = new CompactView(root, terms, visibility.fork(), store);
+    fork.counts = counts;
+    return fork;
   }
 
   @Override
@@ -105,6 +108,16 @@ final class CompactView implements ShardView, Searchable {
   @Override
   public TextIndexes textIndexes() {
     return store.text().indexes();
+  }
+
+  @Override
+  public void served(int predicate) {
+    textIndexes().served(indexScope(predicate), counts);
+  }
+
+  @Override
+  public void leaveUncounted() {
+    counts = false;
   }
 
   /** Its memory may have been freed. */

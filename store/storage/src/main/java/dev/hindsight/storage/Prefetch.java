@@ -5,7 +5,7 @@ package dev.hindsight.storage;
  * end, so that the reader waits for no round trip. For one thread.
  */
 final class Prefetch {
-  private static final int STEP_BYTES = LentSegments.MOST_READ_BYTES;
+  private static final long STEP_BYTES = LentSegments.MOST_READ_BYTES;
   private static final int USUAL_STEPS_AHEAD = 3;
 
   private final SegmentBytes file;

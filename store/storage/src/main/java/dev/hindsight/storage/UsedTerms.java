@@ -6,7 +6,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.lang.foreign.ValueLayout;
-import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 
 /**
  * Some of a segment's ordinals, numbered from 1 in their order. Immutable.
@@ -45,7 +45,7 @@ final class UsedTerms {
     Decoder in = new Decoder(encoded);
     blocks = blocksFor(terms);
     int leafCount = MIXED + in.below(blocks + 1);
-    memory = allocator.allocate(ValueLayout.JAVA_LONG, blocks + 1L + leafCount * WORDS_PER_LEAF);
+    memory = allocator.allocate(ValueLayout.JAVA_LONG, blocks + 1L + (long) leafCount * WORDS_PER_LEAF);
     directory = memory.address();
     leaves = directory + (blocks + 1L) * Long.BYTES;
     writeLeaf(FULL, () -> -1);
@@ -54,7 +54,7 @@ final class UsedTerms {
       int kind = in.below(MIXED + 1);
       int leaf = kind == MIXED ? nextLeaf++ : kind;
       memory.setAtIndex(ValueLayout.JAVA_LONG, block, count << Integer.SIZE | leaf);
-      count += kind == MIXED ? writeLeaf(leaf, halvesOf(in)) : kind * BLOCK;
+      count += kind == MIXED ? writeLeaf(leaf, in::fixed) : kind * BLOCK;
     }
     memory.setAtIndex(ValueLayout.JAVA_LONG, blocks, count << Integer.SIZE);
   }
@@ -63,23 +63,19 @@ final class UsedTerms {
     return terms / BLOCK + 1;
   }
 
-  private static IntSupplier halvesOf(Decoder in) {
-    long[] state = {0, 0};
-    return () -> (int) (state[0] = state[1]++ % 2 == 0 ? in.fixed() : state[0] >>> Integer.SIZE);
-  }
-
-  /** Counts its ordinals. */
-  private int writeLeaf(int leaf, IntSupplier words) {
-    int count = 0;
-    for (int word = 0; word < WORDS_PER_LEAF; word++) {
-      int bits = words.getAsInt();
-      memory.setAtIndex(
-          ValueLayout.JAVA_LONG,
-          blocks + 1L + (long) leaf * WORDS_PER_LEAF + word,
-          (long) count << Integer.SIZE | Integer.toUnsignedLong(bits));
-      count += Integer.bitCount(bits);
+  /** Takes its bits 64 at a time, and counts those that are set. */
+  private int writeLeaf(int leaf, LongSupplier bits) {
+    long place = blocks + 1L + (long) leaf * WORDS_PER_LEAF;
+    long count = 0;
+    for (int i = 0; i < LONGS_PER_BLOCK; i++) {
+      long both = bits.getAsLong();
+      for (int shift = 0; shift < Long.SIZE; shift += Integer.SIZE) {
+        long half = Integer.toUnsignedLong((int) (both >>> shift));
+        memory.setAtIndex(ValueLayout.JAVA_LONG, place++, count << Integer.SIZE | half);
+        count += Long.bitCount(half);
+      }
     }
-    return count;
+    return (int) count;
   }
 
   /** A clear bit for each of so many ordinals, and for 0. */

@@ -11,4 +11,12 @@ public interface Searchable {
   IndexScope indexScope(int predicate);
 
   TextIndexes textIndexes();
+
+  /** Hears that a predicate's index took the place of a scan. */
+  void served(int predicate);
+
+  /**
+   * Keeps its searches out of the metrics, and those of its forks. They still keep indexes alive.
+   */
+  void leaveUncounted();
 }

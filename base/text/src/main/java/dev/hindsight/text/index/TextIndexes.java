@@ -115,10 +115,10 @@ public final class TextIndexes {
     account(scope).tested.add((long) Math.ceil(SCANS_BEFORE_BUILD) * corpus.triples(scope));
   }
 
-  /** Hears that an index took the place of a scan. */
-  public void served(IndexScope scope) {
+  /** Hears that an index took the place of a scan, and whether the metrics should show it. */
+  public void served(IndexScope scope, boolean counts) {
     account(scope).served.increment();
-    searches.increment();
+    searches.add(counts ? 1 : 0);
   }
 
   private Account account(IndexScope scope) {

@@ -424,7 +424,7 @@ class TextIndexesTest {
   void isDroppedOnceWritesCostMoreThanSearchesSave() {
     build(400);
     labels.watcher.staged(draw(30_000));
-    indexes.served(LABEL);
+    indexes.served(LABEL, true);
     assertEquals(0, readyAfterReview(AMPLE));
   }
 

@@ -264,7 +264,7 @@ public final class StoreTables implements ShardViews, AutoCloseable {
             : super.call(node, service, request, timeoutMillis);
       }
 
-      /** Only the tasks of a shared build come this way. */
+      // Only the tasks of a shared build come this way.
       @Override
       public CompletableFuture<byte[]> callApart(
           String node, Service service, byte[] request, long timeoutMillis) {

@@ -57,7 +57,7 @@ final class IdPage {
   }
 
   private static int rise(int slope, int place) {
-    return slope * place >>> FRACTION_BITS;
+    return (slope * place) >>> FRACTION_BITS;
   }
 
   /** Writes its first so many numbers at the start of an array. */

@@ -14,6 +14,7 @@ import dev.hindsight.core.Release;
 import dev.hindsight.gateway.Gateway;
 import dev.hindsight.gateway.GatewaySettings;
 import dev.hindsight.gateway.access.Policy;
+import dev.hindsight.gateway.http.HttpsFiles;
 import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.learning.log.PlannerServer;
 import dev.hindsight.ledger.Command;
@@ -51,6 +52,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +81,11 @@ final class SmallCluster implements AutoCloseable {
 
   /** That of later gateways. */
   String graphBase = GRAPH_BASE;
+
+  /**
+   * For the gateways that are started from now on. Their {@link Client}s then cannot reach them.
+   */
+  Supplier<HttpsFiles> https;
 
   /** How later gateways reach the ledger. */
   UnaryOperator<Network> toLedger = UnaryOperator.identity();
@@ -233,6 +240,11 @@ final class SmallCluster implements AutoCloseable {
     return start(name, List.of(name), null, Policy.NONE, new CopySettings(COPY_BYTES, Set.of()));
   }
 
+  /** Starts one of some gateways that ask for tokens. */
+  Client unreadyGatewayAmong(String name, List<String> all, String rootToken) {
+    return start(name, all, rootToken, Policy.NONE, new CopySettings(COPY_BYTES, Set.of()));
+  }
+
   /** Starts one of some gateways, or starts it again, and returns once it is ready. */
   Client gatewayAmong(String name, List<String> all) {
     return ready(start(name, all, null, Policy.NONE, new CopySettings(COPY_BYTES, Set.of())));
@@ -311,7 +323,7 @@ final class SmallCluster implements AutoCloseable {
             auditFile(),
             graphBase,
             hash,
-            null,
+            https,
             policy,
             copies);
     Gateway gateway =

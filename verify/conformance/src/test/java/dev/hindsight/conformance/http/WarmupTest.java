@@ -11,6 +11,8 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Folders;
 import dev.hindsight.gateway.warmup.Warmup;
 import dev.hindsight.gateway.warmup.WarmupSettings;
+import dev.hindsight.node.config.Secrets;
+import dev.hindsight.node.deploy.Authority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -151,6 +153,52 @@ class WarmupTest {
     cluster.gatewayAmong("new", names);
     replay(false, 100);
     await(() -> hasSecret("new"));
+  }
+
+  @Test
+  void aGatewayReplaysOverTlsWhatCallersWithTokensHaveSent() throws Exception {
+    List<String> names = List.of("old", "new");
+    Client old = cluster.unreadyGatewayAmong("old", names, "root").token("root");
+    await(() -> old.get("/ready").status() == 200);
+    fill(old);
+    makeHistory(old);
+    Secrets secrets = new Secrets(Folders.create(folder.resolve("secrets")));
+    Authority.create(new Secrets(Folders.create(folder.resolve("authority"))))
+        .issue("new", List.of("gateway.example"), secrets);
+    cluster.https = secrets::https;
+    cluster.unreadyGatewayAmong("new", names, "root");
+
+    replay(true, 300);
+
+    await(() -> hasSecret("new"));
+    assertFalse(cluster.auditText().contains("/sparql"), cluster.auditText());
+  }
+
+  @Test
+  void replayedSearchesAreNotCounted() {
+    Client gateway = cluster.gatewayAmong("g", List.of("g"));
+    fill(gateway);
+    String search = "SELECT ?s { ?s <http://jena.apache.org/text#query> (<urn:name> 'n%d') FILTER(?s != <urn:x%d>) }";
+    int sent = 0;
+    while (sent < HISTORY || searches(gateway).endsWith(" 0")) {
+      assertEquals(1, gateway.rows(search.formatted(sent % 300, sent)).size());
+      sent++;
+    }
+    String before = searches(gateway);
+
+    replay(true, 300);
+
+    assertEquals(before, searches(gateway));
+  }
+
+  private static String searches(Client gateway) {
+    return gateway
+        .get("/metrics")
+        .body()
+        .lines()
+        .filter(line -> line.startsWith("hindsight_text_index_searches_total "))
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
