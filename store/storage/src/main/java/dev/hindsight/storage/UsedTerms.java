@@ -45,7 +45,8 @@ final class UsedTerms {
     Decoder in = new Decoder(encoded);
     blocks = blocksFor(terms);
     int leafCount = MIXED + in.below(blocks + 1);
-    memory = allocator.allocate(ValueLayout.JAVA_LONG, blocks + 1L + (long) leafCount * WORDS_PER_LEAF);
+    memory =
+        allocator.allocate(ValueLayout.JAVA_LONG, blocks + 1L + (long) leafCount * WORDS_PER_LEAF);
     directory = memory.address();
     leaves = directory + (blocks + 1L) * Long.BYTES;
     writeLeaf(FULL, () -> -1);
