@@ -178,11 +178,12 @@ class WarmupTest {
   void replayedSearchesAreNotCounted() {
     Client gateway = cluster.gatewayAmong("g", List.of("g"));
     fill(gateway);
-    String search =
-        "SELECT ?s { ?s <http://jena.apache.org/text#query> (<urn:name> 'n%d') FILTER(?s != <urn:x%d>) }";
     int sent = 0;
     while (sent < HISTORY || searches(gateway).endsWith(" 0")) {
-      assertEquals(1, gateway.rows(search.formatted(sent % 300, sent)).size());
+      String search =
+          "SELECT ?s { ?s <http://jena.apache.org/text#query> (<urn:name> 'n%d') FILTER(?s != <urn:x%d>) }"
+              .formatted(sent % 300, sent);
+      assertEquals(1, gateway.rows(search).size());
       sent++;
     }
     String before = searches(gateway);
