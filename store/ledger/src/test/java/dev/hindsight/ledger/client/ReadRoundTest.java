@@ -28,15 +28,17 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** Rounds against scripted members, each of which knows a prefix of one history. */
 class ReadRoundTest {
   private static final List<String> NAMES = List.of("l0", "l1", "l2");
+  private static final List<String> FIVE = List.of("l0", "l1", "l2", "l3", "l4");
 
   private final Map<String, Feed> feeds =
-      NAMES.stream().collect(Collectors.toMap(name -> name, _ -> Feed.forReplay()));
+      FIVE.stream().collect(Collectors.toMap(name -> name, _ -> Feed.forReplay()));
   private final Set<String> paused = ConcurrentHashMap.newKeySet();
 
   private final Set<String> pausesAfterAnswering = ConcurrentHashMap.newKeySet();
@@ -76,17 +78,29 @@ class ReadRoundTest {
   private long readWithout(String... members) {
     paused.clear();
     paused.addAll(List.of(members));
+    return read(inOrder(NAMES), false);
+  }
+
+  private MemberCalls inOrder(List<String> names) {
+    MemberCalls calls = new MemberCalls(network, names);
+    names.reversed().forEach(name -> calls.prefer(List.of(name)));
+    return calls;
+  }
+
+  /** With room, it never comes to asking the others. */
+  private long read(MemberCalls calls, boolean roomy) {
     FollowedCatalog followed = new FollowedCatalog();
     followed.jumpTo(Catalog.of(Writes.LAYOUT));
     ScheduledExecutorService home = LoopTimers.current();
-    MemberCalls calls = new MemberCalls(network, NAMES);
-    NAMES.reversed().forEach(name -> calls.prefer(List.of(name)));
     FeedFollower follower =
         new FeedFollower(
             network, new Scheduler.Loop(home), followed, 1, new FeedFollower.Observer() {});
     return Fiber.await(
             CompletableFuture.supplyAsync(
-                    () -> new ReadRound(calls, follower, -1, home).run(0, false), home)
+                    () ->
+                        new ReadRound(calls, follower, -1, home)
+                            .run(roomy ? TimeUnit.HOURS.toNanos(1) : 0, roomy),
+                    home)
                 .join())
         .catalog()
         .version();
@@ -144,6 +158,30 @@ class ReadRoundTest {
       assertEquals(
           after == 10, followed.accepts(TimelineHeader.read(new Decoder(reply.toBytes()))));
     }
+  }
+
+  @Test
+  void withRoomNoOneOfTheFourHoldsARoundUpAndTwoAreNotEnough() {
+    for (String silent : FIVE.subList(0, 4)) {
+      long version = feeds.get("l4").known() + 1;
+      FIVE.subList(2, 5).forEach(member -> knows(member, (int) version));
+      paused.clear();
+      paused.add(silent);
+
+      assertEquals(version, read(inOrder(FIVE), true));
+    }
+  }
+
+  @Test
+  void aMemberThatOwesSeveralAnswersIsLeftOut() {
+    MemberCalls calls = inOrder(FIVE);
+    paused.add("l1");
+    for (int round = 0; round < 4; round++) {
+      assertEquals(FIVE, calls.preferred());
+      read(calls, true);
+    }
+
+    assertEquals("l1", calls.preferred().getLast());
   }
 
   @Test
