@@ -58,3 +58,7 @@ It ran once on b9ae39b9, on four cores, [as recorded](starved-cluster-refuses-la
 ## `FeatureFaultsTest` on a slow host
 
 It **failed** once in CI, at 005cbc73. The host was shared, and at that time a fixed loop took 2.4 times its usual CPU time, as did the build. Of 11,032 queries, 4,706 were refused. Nine refusals were late, by up to 9 s; 11 writes got 503 while one node was down amid splits; and too few answers came from copies. No answer was wrong, and no write lost. The late refusals [are fixed](admitted-query-starves-past-half-a-second.md). The failed writes and the copies were [traced later](../splits-on-slow-hosts.md). The test and its share of the cores are unchanged.
+
+## Seed 11, with paths
+
+`faults --seed 11 --duration 150s --nodes 3 --shards 2 --reads 10 --writes 5 --features paths,versions --clients rights`, on two cores of a shared machine, where the command asks for about four. All 7,498 answers were exact, 872 of them path searches or `LATERAL`. Three of 1,142 refusals took 1.0 to 1.7 s. They came in the first seven seconds of the load, before any fault, while the cold cluster refused over a third of its queries, and none was of those two shapes. It was not run again.

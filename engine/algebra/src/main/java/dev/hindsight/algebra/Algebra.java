@@ -46,12 +46,17 @@ public sealed interface Algebra {
     };
   }
 
-  /** Itself and all that is inside it, also in EXISTS. A path's steps are left out. */
+  /**
+   * Itself and all that is inside it, also in EXISTS and in a search's edges. A closure's step is
+   * left out.
+   */
   default Stream<Algebra> parts() {
-    return Stream.concat(
-        Stream.of(this),
-        Stream.concat(operands().stream(), expressions().stream().flatMap(Expression::patterns))
-            .flatMap(Algebra::parts));
+    Stream<Algebra> inner =
+        this instanceof PathSearch search
+            ? Stream.of(search.edge)
+            : Stream.concat(
+                operands().stream(), expressions().stream().flatMap(Expression::patterns));
+    return Stream.concat(Stream.of(this), inner.flatMap(Algebra::parts));
   }
 
   /** Whether every solution needs a triple, so that it proves that its graph exists. */

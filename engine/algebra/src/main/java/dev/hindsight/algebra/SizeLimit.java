@@ -12,6 +12,7 @@ public enum SizeLimit {
   JOINED(4096, "patterns and filters in one group"),
   CHAINED(4096, "BINDs and selected expressions in a row"),
   STEPS(65_536, "patterns, filters, branches or sort keys"),
+  PATH_SEARCHES(32, "path searches"),
   RELATIVE_IRI(16_384, "characters in a relative IRI and its base"),
   /** What a replica makes room for. */
   SENT_CONSTANTS(1 << 20, "constants outside long VALUES");

@@ -32,6 +32,7 @@ final class Names {
     final Surroundings surroundings = new Surroundings();
     Bindings bindings = new Bindings(Map.of());
     int slots;
+    int pathSearches;
     boolean remote;
     boolean merging;
 
@@ -132,6 +133,10 @@ final class Names {
   /** The patterns whose values each enclosing EXISTS or LATERAL substitutes. */
   Deque<Algebra> substituting() {
     return query.substituting;
+  }
+
+  void countPathSearch() {
+    SizeLimit.PATH_SEARCHES.check(++query.pathSearches);
   }
 
   Surroundings surroundings() {

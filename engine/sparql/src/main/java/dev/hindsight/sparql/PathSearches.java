@@ -64,6 +64,7 @@ final class PathSearches {
   }
 
   Algebra translate(Element body) {
+    names.countPathSearch();
     (body instanceof ElementGroup group ? group.getElements() : List.of(body)).forEach(this::read);
     require(subjects.size() <= 1, "takes one search, so all its settings need one subject");
     PathQuery.Kind kind = kind();

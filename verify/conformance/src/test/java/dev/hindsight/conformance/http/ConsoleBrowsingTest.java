@@ -133,6 +133,12 @@ class ConsoleBrowsingTest extends InBrowser {
     assertEquals(4, browser.texts(".diagram .node").size());
     assertEquals(4, browser.texts(".diagram .edge").size());
     browser.screenshot("connect");
+    browser.resize(PHONE_WIDTH);
+    try {
+      assertFits("connect");
+    } finally {
+      browser.resize(Browser.WIDTH);
+    }
 
     untick("targets");
     browser.awaitText("#connect .bar", "1 shortest path");
@@ -145,6 +151,9 @@ class ConsoleBrowsingTest extends InBrowser {
     browser.awaitText(".CodeMirror", "path:search");
     browser.click("Run");
     browser.awaitText("#outcome", "2 rows");
+
+    // The editor's own grammar lacks the keyword.
+    submit("Run", "SELECT * { VALUES ?s { 1 2 3 } LATERAL { BIND(?s AS ?o) } }", "3 rows");
 
     browser.script("location.hash = '#connect/no%20iri,,both'");
     browser.awaitText("#connect", "That link is damaged");

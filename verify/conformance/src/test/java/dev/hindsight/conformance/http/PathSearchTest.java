@@ -32,7 +32,13 @@ class PathSearchTest extends OnSmallCluster {
   }
 
   private List<String> rows(String query) {
-    return client.rows(PREFIXES + query).stream().map(row -> row.replace("urn:", "")).toList();
+    return rows(query, "");
+  }
+
+  private List<String> rows(String query, String options) {
+    String target = "/sparql?format=csv" + options;
+    Client.Reply reply = client.send("POST", target, "application/sparql-query", PREFIXES + query);
+    return reply.ok().body().replace("urn:", "").lines().skip(1).sorted().toList();
   }
 
   private static String search(String kind, String settings) {
@@ -183,6 +189,42 @@ class PathSearchTest extends OnSmallCluster {
     assertRefused("SELECT * { " + search(kind, settings.replace("EDGES", EDGES)) + " }", reason);
   }
 
+  @Test
+  void tooManySearchesAndAnotherEnginesGraphAreRefused() {
+    String one = search("distance", "path:sourceNode :a ; path:destinationNode :d");
+    assertEquals(List.of("1"), rows("SELECT (COUNT(*) AS ?n) { " + one.repeat(32) + " }"));
+    assertRefused("ASK { " + one.repeat(33) + " }", "more than 32 path searches");
+    String edge = " . GRAPH <urn:x-arq:UnionGraph> { ?s :p ?e }";
+    assertRefused(
+        "ASK { " + search("allPaths", "path:sourceNode :a ; " + EDGES + edge) + " }",
+        "urn:x-arq:UnionGraph");
+  }
+
+  @Test
+  void bothFollowEntailedEdgesAndLinkedIds() {
+    String data =
+        """
+        INSERT DATA { GRAPH <urn:store:b> {
+          :q <http://www.w3.org/2000/01/rdf-schema#subPropertyOf> :p .
+          :z <http://www.w3.org/2002/07/owl#sameAs> :d . :z :p :end } }""";
+    client.update(PREFIXES + data).ok();
+    String paths =
+        "SELECT ?i ?s ?e { %s }"
+            .formatted(
+                search(
+                    "shortestPath",
+                    "path:sourceNode :a ; path:destinationNode :end ; " + EDGES + " . ?s :p ?e"));
+    String last =
+        "SELECT ?s ?o { VALUES ?s { :a :z } LATERAL { SELECT * { ?s :p ?o } ORDER BY DESC(?o) LIMIT 1 } }";
+    assertEquals(List.of(), rows(paths));
+    for (String copies : List.of("", "&copies=off")) {
+      String way = "&reasoning=true&sameAs=urn:store:b" + copies;
+      assertEquals(
+          List.of("0,a,b", "0,b,d", "0,d,end", "1,a,c", "1,c,d", "1,d,end"), rows(paths, way));
+      assertEquals(List.of("a,c", "d,end"), rows(last, way));
+    }
+  }
+
   private void assertRefused(String query, String reason) {
     Client.Reply reply = client.query(PREFIXES + query);
     assertEquals(400, reply.status(), reply.body());
@@ -230,6 +272,12 @@ class PathSearchTest extends OnSmallCluster {
         rows("SELECT ?w ?s { " + names + " OPTIONAL { " + search + " } }"));
     assertEquals(
         List.of("d", "x"), rows("SELECT ?s { :d :name ?w . (?s ?score) text:query (:name ?w) }"));
+    assertEquals(
+        List.of("x"),
+        rows(
+            """
+            SELECT ?s { VALUES ?typed { '(Dee-Dum:' }
+              BIND(REPLACE(?typed, "([^\\\\w\\\\s])", "\\\\\\\\$1") AS ?w) ?s text:query (:name ?w 1) }"""));
     assertRefused("SELECT * { " + search + " }", "a variable that another pattern binds");
   }
 }
