@@ -29,8 +29,11 @@ import java.util.TreeSet;
  *     then walked in the indexes, which is several times as quick as a table of its classes.
  */
 record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boolean holdsSchema) {
-  /** More share one pattern with a variable predicate, where each needs a value joined to it. */
-  private static final int MOST_SEPARATE_ROLES = 8;
+  /**
+   * So many classes or roles get a pattern each, whose constant tells a plan its size and its
+   * stores. More share a pattern with a variable, so that they cost one request.
+   */
+  private static final int MOST_SEPARATE = 8;
 
   List<Algebra> of(Operand subject, Operand predicate, Operand object) {
     return predicate instanceof Operand.Variable any
@@ -134,6 +137,10 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
     List<Algebra> branches = new ArrayList<>();
     if (classes.size() == 1) {
       branches.addAll(edges(member, schema.type(), ofClass, false));
+    } else if (classes.size() <= MOST_SEPARATE) {
+      for (Term each : classes) {
+        branches.addAll(edges(member, schema.type(), symbols.parameter(each), false));
+      }
     } else if (classes.size() > most) {
       branches.addAll(inherited(member, ofClass, true));
     } else {
@@ -260,7 +267,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
     for (boolean inverted : List.of(false, true)) {
       SortedMap<Role, List<Term>> own = new TreeMap<>(values);
       own.entrySet().removeIf(it -> it.getKey().inverted() != inverted || it.getValue().isEmpty());
-      if (own.size() <= MOST_SEPARATE_ROLES) {
+      if (own.size() <= MOST_SEPARATE) {
         own.forEach(
             (role, terms) ->
                 branches.addAll(withEach(direct(from, role, to, false), variable, terms)));

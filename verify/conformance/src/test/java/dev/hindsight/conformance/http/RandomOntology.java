@@ -68,8 +68,9 @@ record RandomOntology(Random random) {
   /** More subclasses, and perhaps more properties, than a shape lists one by one. */
   List<Triple> wideHierarchies() {
     String top = type();
+    int width = pick(9, 20);
     List<Triple> triples = new ArrayList<>(List.of(new Triple(node(), TYPE, "<urn:w:3>")));
-    for (int at = 0; at < 20; at++) {
+    for (int at = 0; at < width; at++) {
       triples.add(new Triple("<urn:w:" + at + ">", SUBCLASS, top));
     }
     String upper = property();
