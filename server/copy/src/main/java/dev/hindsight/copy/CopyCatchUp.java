@@ -8,7 +8,7 @@ import dev.hindsight.compact.table.Load;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
-import dev.hindsight.replica.Commit;
+import dev.hindsight.replica.folder.Commit;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.writer.protocol.ShardBatch;

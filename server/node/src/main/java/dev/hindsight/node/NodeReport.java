@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
  * @param reads how often queries have opened each shard in this life
  * @param ageNanos how long this life has been
  * @param certificateEndSecond since 1970, for the one that ends first; 0 if it has none
- * @param historyPercent see {@link dev.hindsight.replica.HistoryFill}. It is 0 below level 3, and 0
- *     is not sent
+ * @param historyPercent see {@link dev.hindsight.replica.history.HistoryFill}. It is 0 below level
+ *     3, and 0 is not sent
  */
 public record NodeReport(
     NodeState state,

@@ -29,7 +29,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one log, replayed to its end, says of one store. For one thread. */
-final class Branch implements KeptLog.Observer {
+public final class Branch implements KeptLog.Observer {
   private static final int NAMED_GRAPHS = 3;
 
   private record Written(long version, boolean toSeveral, String description) {}
@@ -48,12 +48,12 @@ final class Branch implements KeptLog.Observer {
 
   private boolean whole;
 
-  Branch(String store) {
+  public Branch(String store) {
     this.store = store;
   }
 
   /** Takes the log's next record. */
-  void add(byte[] record) {
+  public void add(byte[] record) {
     reader.add(record);
     if (!whole && LogRecord.of(record) instanceof LogRecord.Seam) {
       whole = true;
@@ -83,7 +83,7 @@ final class Branch implements KeptLog.Observer {
   }
 
   /** Executes the entries that had not settled. Returns false if the log has no whole image. */
-  boolean finish() {
+  public boolean finish() {
     if (whole) {
       reader.log().playOut(this);
     }
@@ -138,47 +138,47 @@ final class Branch implements KeptLog.Observer {
     return layout().store(shard.store()).name().equals(store);
   }
 
-  LedgerState state() {
+  public LedgerState state() {
     return reader.log().state();
   }
 
-  Catalog catalog() {
+  public Catalog catalog() {
     return state().catalog();
   }
 
-  Layout layout() {
+  public Layout layout() {
     return catalog().layout();
   }
 
-  Lineage lineage() {
+  public Lineage lineage() {
     return reader.log().outline().lineage();
   }
 
   /** The store's live shards. None if it does not exist. */
-  List<Shard> shards() {
+  public List<Shard> shards() {
     Store live = layout().store(store);
     return live == null ? List.of() : layout().shardsOf(live.id());
   }
 
-  ShardCommits commits(int shard, long after) {
+  public ShardCommits commits(int shard, long after) {
     return state().commits(shard, after);
   }
 
-  long lastCommit(int shard) {
+  public long lastCommit(int shard) {
     return commits(shard, Long.MAX_VALUE).lastCommit();
   }
 
   /** Those of a shard's commits that it knows, each by the one before. */
-  Map<Long, Link> linksOf(int shard) {
+  public Map<Long, Link> linksOf(int shard) {
     return links.computeIfAbsent(shard, _ -> new HashMap<>());
   }
 
-  @Nullable WritePart batchOf(int shard, WriteId id) {
+  public @Nullable WritePart batchOf(int shard, WriteId id) {
     byte[] all = carried.get(id);
     return all == null ? null : ShardBatch.partOf(shard, all);
   }
 
-  boolean includes(long version) {
+  public boolean includes(long version) {
     return includes(catalog(), version);
   }
 
@@ -194,7 +194,7 @@ final class Branch implements KeptLog.Observer {
   }
 
   /** The last version that it shares with another. */
-  long partsFrom(Branch other) {
+  public long partsFrom(Branch other) {
     return partsFrom(other.catalog());
   }
 
@@ -207,7 +207,7 @@ final class Branch implements KeptLog.Observer {
   }
 
   /** Whether both have given some version to different entries. */
-  boolean reusesVersionsOf(Catalog other) {
+  public boolean reusesVersionsOf(Catalog other) {
     long next = partsFrom(other) + 1;
     return includes(next) && includes(other, next);
   }
@@ -222,12 +222,12 @@ final class Branch implements KeptLog.Observer {
     return ends;
   }
 
-  boolean hasEachWriteAfter(long version) {
+  public boolean hasEachWriteAfter(long version) {
     return imageCommits.getOrDefault(store, 0L) <= version;
   }
 
   /** Describes the store's writes after a version: all, or those that went to other stores too. */
-  List<String> writesAfter(long version, boolean onlyToSeveral) {
+  public List<String> writesAfter(long version, boolean onlyToSeveral) {
     List<String> found = new ArrayList<>();
     List<String> written =
         imageCommits.keySet().stream()

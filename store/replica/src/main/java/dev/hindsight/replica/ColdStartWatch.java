@@ -5,6 +5,9 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.keeper.KeeperMetadata;
+import dev.hindsight.replica.folder.Blocking;
+import dev.hindsight.replica.folder.PeerFiles;
+import dev.hindsight.replica.folder.ShardFolder;
 import dev.hindsight.wire.Fiber;
 import java.util.concurrent.CompletableFuture;
 

@@ -7,6 +7,16 @@ import dev.hindsight.core.DurableFiles;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.replica.folder.BorrowedFiles;
+import dev.hindsight.replica.folder.FolderLayout;
+import dev.hindsight.replica.folder.Lenders;
+import dev.hindsight.replica.folder.Loans;
+import dev.hindsight.replica.folder.PeerFiles;
+import dev.hindsight.replica.folder.RangeView;
+import dev.hindsight.replica.folder.SharedDisk;
+import dev.hindsight.replica.history.RetainedHistory;
+import dev.hindsight.replica.history.RollbackCheckpoints;
+import dev.hindsight.replica.history.ShardOffer;
 import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;
@@ -17,7 +27,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DataFolders implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolders.class);
-  private static final String PREFIX = "data-";
   private static final long NARROW_RETRY_MILLIS = 60_000;
   private static final String INCOMING = "incoming";
   private static final String IN_RANGE = "in-range";
@@ -76,7 +84,7 @@ final class DataFolders implements AutoCloseable {
     this.onFailure = onFailure;
     Folders.delete(folder.resolve(INCOMING));
     filling = Files.exists(folder.resolve(FILLING));
-    long newest = newestNumberIn(folder);
+    long newest = FolderLayout.newestNumberIn(folder);
     if (!Files.exists(pathOf(newest))) {
       beginFilling();
     }
@@ -127,29 +135,8 @@ final class DataFolders implements AutoCloseable {
     return new Data(number, store, inRange);
   }
 
-  /** The stores in any shard's folder. */
-  static Stream<Path> storesIn(Path shard) {
-    return SharedDisk.children(shard).filter(path -> path.toFile().getName().startsWith(PREFIX));
-  }
-
   private Path pathOf(long number) {
-    return folder.resolve(PREFIX + number);
-  }
-
-  /** The store that counts in any shard's folder. It may not exist. */
-  static Path currentIn(Path shard) throws IOException {
-    return shard.resolve(PREFIX + newestNumberIn(shard));
-  }
-
-  private static long newestNumberIn(Path folder) throws IOException {
-    return numbersIn(folder).max(Long::compare).orElse(0L);
-  }
-
-  private static Stream<Long> numbersIn(Path folder) throws IOException {
-    return Folders.list(folder).stream()
-        .map(path -> path.getFileName().toString())
-        .filter(name -> name.matches(PREFIX + "\\d{1,18}"))
-        .map(name -> Long.parseLong(name.substring(PREFIX.length())));
+    return FolderLayout.dataIn(folder, number);
   }
 
   /** It does not block. */
@@ -248,7 +235,8 @@ final class DataFolders implements AutoCloseable {
   synchronized void tidy() throws IOException {
     Data data = current;
     if (hasLeftovers) {
-      for (long old : numbersIn(folder).filter(other -> other < data.number).toList()) {
+      for (long old :
+          FolderLayout.numbersIn(folder).filter(other -> other < data.number).toList()) {
         Folders.delete(pathOf(old));
       }
       hasLeftovers = false;

@@ -6,6 +6,9 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Timeline;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
+import dev.hindsight.replica.folder.PeerFiles;
+import dev.hindsight.replica.folder.Provenance;
+import dev.hindsight.replica.folder.ShardFolder;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

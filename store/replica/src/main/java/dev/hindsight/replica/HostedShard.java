@@ -9,15 +9,17 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
+import dev.hindsight.replica.folder.Blocking;
+import dev.hindsight.replica.folder.PeerFiles;
+import dev.hindsight.replica.folder.Provenance;
+import dev.hindsight.replica.folder.ShardFolder;
+import dev.hindsight.replica.folder.ShardFolders;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +120,7 @@ final class HostedShard {
     return layout().shard(shard).retired();
   }
 
-  /** See {@link HistoryBackfill#isRefilling}. */
+  /** See {@code HistoryBackfill.isRefilling}. */
   boolean isRefilling() {
     Life current = life;
     return current != null && current.disk().past().backfill.isRefilling();
@@ -141,7 +143,7 @@ final class HostedShard {
 
   private void run() {
     long backOffMillis = 0;
-    while (!completes(stopping, backOffMillis)) {
+    while (!Blocking.completes(stopping, backOffMillis)) {
       long began = world.timers().nowMillis();
       HindsightException cause;
       try {
@@ -164,7 +166,7 @@ final class HostedShard {
   /** Waits for an incarnation. It throws if the shard is stopped first. */
   private Outcome.Incarnation join(long nonce) {
     long restMillis = 0;
-    while (!completes(stopping, restMillis)) {
+    while (!Blocking.completes(stopping, restMillis)) {
       try {
         return unlessStopped(OpenPermission.ask(world, layout(), shard, nonce));
       } catch (HindsightException refusal) {
@@ -180,7 +182,7 @@ final class HostedShard {
 
   private <T> T unlessStopped(CompletableFuture<T> answer) {
     CompletableFuture<Boolean> over = answer.handle((_, _) -> true);
-    while (!completes(over, FIRST_BACK_OFF_MILLIS)) {
+    while (!Blocking.completes(over, FIRST_BACK_OFF_MILLIS)) {
       if (stopping.isDone()) {
         throw stopping.join();
       }
@@ -332,7 +334,7 @@ final class HostedShard {
                 granted.timeline().era());
         // Replicas that start together would otherwise all call on the ledger at once.
         long wait = ThreadLocalRandom.current().nextLong(ROUND_MILLIS);
-        for (; !completes(replica.ended(), wait); wait = ROUND_MILLIS) {
+        for (; !Blocking.completes(replica.ended(), wait); wait = ROUND_MILLIS) {
           replica.tick();
           watch.tick(layout());
           maintain(disk, replica);
@@ -378,16 +380,6 @@ final class HostedShard {
       step.run();
     } catch (IOException | HindsightException failure) {
       LOG.warn("shard id {} could not tidy its folder: {}", shard, failure.getMessage());
-    }
-  }
-
-  /** Waits for a future that never fails. */
-  static boolean completes(CompletableFuture<?> future, long millis) {
-    try {
-      future.get(millis, TimeUnit.MILLISECONDS);
-      return true;
-    } catch (TimeoutException | InterruptedException | ExecutionException notYet) {
-      return false;
     }
   }
 }

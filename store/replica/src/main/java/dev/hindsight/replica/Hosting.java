@@ -10,6 +10,9 @@ import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Keeper;
 import dev.hindsight.ledger.keeper.KeeperMetadata;
 import dev.hindsight.ledger.keeper.LogState;
+import dev.hindsight.replica.folder.Blocking;
+import dev.hindsight.replica.folder.Provenance;
+import dev.hindsight.replica.folder.ShardFolders;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -157,7 +160,7 @@ final class Hosting implements AutoCloseable {
 
   private void run(Runnable listener) {
     long waitMillis = LAYOUT_WAIT_MILLIS;
-    for (long pause = 0; !HostedShard.completes(closed, pause); pause = RETRY_MILLIS) {
+    for (long pause = 0; !Blocking.completes(closed, pause); pause = RETRY_MILLIS) {
       try {
         Layout layout = awaitLayout(waitMillis);
         // A store mostly holds a change a moment after it is made, and then folders can go.

@@ -6,6 +6,15 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.replica.folder.Blocking;
+import dev.hindsight.replica.folder.Commit;
+import dev.hindsight.replica.folder.Loans;
+import dev.hindsight.replica.folder.LogEntry;
+import dev.hindsight.replica.folder.LogParts;
+import dev.hindsight.replica.folder.PeerFiles;
+import dev.hindsight.replica.folder.StagedSegments;
+import dev.hindsight.replica.folder.StagingLog;
+import dev.hindsight.replica.history.RetainedHistory;
 import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
@@ -33,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * A shard's folder: {@link DataFolders data}, the {@link StagingLog}, the {@link RetainedHistory}
  * and the {@link StagedSegments}.
  */
-final class LocalShard implements ShardDisk, AutoCloseable {
+public final class LocalShard implements ShardDisk, AutoCloseable {
   private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
   /** A larger batch would hold up the event loop that delivered it. */
@@ -66,7 +75,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   private int rounds;
 
   /** Opens or makes the folder, and applies the log's commits that the data lacks. It blocks. */
-  LocalShard(Path folder, Shard shard, long history, Network network) throws IOException {
+  public LocalShard(Path folder, Shard shard, long history, Network network) throws IOException {
 
     this.folder = folder;
     peers = new PeerFiles(network);
@@ -349,7 +358,7 @@ final class LocalShard implements ShardDisk, AutoCloseable {
   }
 
   /** Looks for damage, and deletes what is no longer needed. It blocks; one thread at a time. */
-  void maintain(boolean caughtUp) throws IOException {
+  public void maintain(boolean caughtUp) throws IOException {
     try {
       store().scrub();
       readings.expire();

@@ -10,6 +10,8 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.ShardCommits.Link;
 import dev.hindsight.ledger.log.Position;
+import dev.hindsight.replica.folder.PeerFiles;
+import dev.hindsight.replica.folder.PullResponse;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param own the commits in the folder's log, oldest first
  */
-record LostCommits(Shard shard, Timeline timeline, List<Link> own) {
+public record LostCommits(Shard shard, Timeline timeline, List<Link> own) {
   /** Each costs a call to every voter. */
   private static final int MOST_SAMPLES = 4;
 
@@ -40,7 +42,7 @@ record LostCommits(Shard shard, Timeline timeline, List<Link> own) {
   }
 
   /** Whether a folder's commits pass over one of the ledger's, so that it is not merely ahead. */
-  static boolean skip(List<Link> own, long commit) {
+  public static boolean skip(List<Link> own, long commit) {
     return own.stream().anyMatch(link -> link.previous() < commit && commit < link.version());
   }
 

@@ -5,6 +5,8 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.replica.folder.RangeView;
+import dev.hindsight.replica.history.RollbackCheckpoints;
 import dev.hindsight.storage.Extract;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;

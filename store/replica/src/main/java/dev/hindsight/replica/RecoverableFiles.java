@@ -8,6 +8,12 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.keeper.AsideLogs;
 import dev.hindsight.ledger.keeper.Fence;
 import dev.hindsight.ledger.keeper.KeeperMetadata;
+import dev.hindsight.replica.folder.FolderLayout;
+import dev.hindsight.replica.folder.Provenance;
+import dev.hindsight.replica.folder.ShardFolder;
+import dev.hindsight.replica.folder.ShardFolders;
+import dev.hindsight.replica.folder.StagedSegments;
+import dev.hindsight.replica.folder.StagingLog;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -30,7 +36,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param logs those that its keeper has set aside
  */
-record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundReplica> shards) {
+public record RecoverableFiles(
+    KeeperMetadata metadata, List<Listing> logs, List<FoundReplica> shards) {
   private static final long CHUNK_MILLIS = 30_000;
   private static final String NAME = "\\w[\\w.-]*";
   private static final Pattern READABLE =
@@ -42,7 +49,7 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
    * @param path from the node's folder
    * @param lengths of its files, by their paths from it
    */
-  record Listing(String node, String path, Map<String, Long> lengths) {
+  public record Listing(String node, String path, Map<String, Long> lengths) {
     /** Lists some parts of a folder. */
     static Listing of(String node, Path root, Path folder, List<Path> parts) throws IOException {
       Map<String, Long> lengths = new TreeMap<>();
@@ -58,7 +65,7 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
     }
 
     /** Copies into a folder the files whose paths begin with a prefix, less that. It blocks. */
-    void fetch(Network network, String prefix, Path target) throws IOException {
+    public void fetch(Network network, String prefix, Path target) throws IOException {
       Files.createDirectories(target);
       for (String file : lengths.keySet()) {
         if (file.startsWith(prefix) && file.substring(prefix.length()).matches(NAME)) {
@@ -67,7 +74,7 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
       }
     }
 
-    void fetchFile(Network network, String file, Path target) throws IOException {
+    public void fetchFile(Network network, String file, Path target) throws IOException {
       SegmentFile.download(
           offset ->
               Fiber.await(
@@ -86,7 +93,7 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
           .list(lengths.entrySet(), (_, file) -> out.string(file.getKey()).number(file.getValue()));
     }
 
-    static Listing decode(Decoder in) {
+    public static Listing decode(Decoder in) {
       Listing listing = new Listing(in.string(), in.string(), new TreeMap<>());
       for (int left = in.count(); left > 0; left--) {
         listing.lengths.put(in.string(), in.number());
@@ -100,7 +107,7 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
    *
    * @param data the name of the folder with its data
    */
-  record FoundReplica(
+  public record FoundReplica(
       int shard,
       @Nullable Provenance provenance,
       boolean setAside,
@@ -108,7 +115,7 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
       long flushedVersion,
       long lastCommit,
       Listing files) {
-    boolean isOf(Layout layout, int id) {
+    public boolean isOf(Layout layout, int id) {
       return shard == id && (provenance == null || provenance.shard().isIn(layout));
     }
 
@@ -116,14 +123,14 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
      * Whether one of its versions is a branch's. Past the last that two branches share, both may
      * have given out the same ones.
      */
-    boolean agreesWith(Branch branch, long version, long lastShared) {
+    public boolean agreesWith(Branch branch, long version, long lastShared) {
       return branch.includes(version)
           && (version <= lastShared
               || provenance == null
               || branch.hasRunAs(provenance.history(), lastShared));
     }
 
-    FoundReplica asSetAside() {
+    public FoundReplica asSetAside() {
       return new FoundReplica(shard, provenance, true, data, flushedVersion, lastCommit, files);
     }
 
@@ -135,7 +142,7 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
       files.encode(out.bool(setAside).string(data).number(flushedVersion).number(lastCommit));
     }
 
-    static FoundReplica decode(Decoder in) {
+    public static FoundReplica decode(Decoder in) {
       return new FoundReplica(
           in.natural(),
           in.bool() ? Provenance.decode(in) : null,
@@ -160,7 +167,7 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
       ShardFolder folder = new ShardFolder(path);
       Provenance provenance = folder.provenance();
       if (provenance == null || provenance.shard().store().equals(store)) {
-        Path data = DataFolders.currentIn(path);
+        Path data = FolderLayout.currentIn(path);
         List<Path> parts =
             List.of(data, path.resolve(StagingLog.FOLDER), path.resolve(StagedSegments.FOLDER));
         found.shards.add(
@@ -185,12 +192,12 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
         folders.root().resolve(request.path()), request.offset(), SegmentFile.CHUNK_BYTES);
   }
 
-  Stream<Fence> fencesOf(String store) {
+  public Stream<Fence> fencesOf(String store) {
     return metadata.fences().stream().filter(fence -> fence.store().equals(store));
   }
 
   /** Whether one of its logs has fenced a store. */
-  boolean hasFenced(Listing log, String store) {
+  public boolean hasFenced(Listing log, String store) {
     return fencesOf(store).anyMatch(fence -> log.path.endsWith("/" + fence.log()));
   }
 
@@ -202,7 +209,7 @@ record RecoverableFiles(KeeperMetadata metadata, List<Listing> logs, List<FoundR
         .toBytes();
   }
 
-  static RecoverableFiles decode(Decoder in) {
+  public static RecoverableFiles decode(Decoder in) {
     return new RecoverableFiles(
         KeeperMetadata.decode(in), in.list(Listing::decode), in.list(FoundReplica::decode));
   }

@@ -11,6 +11,7 @@ import dev.hindsight.ledger.Command.Holder;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.keeper.Delivery;
+import dev.hindsight.replica.folder.PullResponse;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +87,7 @@ final class Replica {
   /** The last commit applied while serving, and otherwise -1. */
   private volatile long readable = -1;
 
-  /** See {@link OpenPermission} for the incarnation, and {@link Provenance} for the disk. */
+  /** See {@link OpenPermission} for the incarnation, and {@code Provenance} for the disk. */
   Replica(
       ReplicaContext world, Layout layout, int shard, ShardDisk disk, Outcome.Incarnation granted) {
     this.world = world;

@@ -7,6 +7,8 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.keeper.Delivery;
+import dev.hindsight.replica.folder.Commit;
+import dev.hindsight.replica.folder.PullResponse;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.ShardBatch;

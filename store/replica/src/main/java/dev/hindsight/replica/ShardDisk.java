@@ -1,6 +1,7 @@
 package dev.hindsight.replica;
 
 import dev.hindsight.catalog.WriteId;
+import dev.hindsight.replica.folder.Commit;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.WritePart;
 import java.util.List;

@@ -1,5 +1,7 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.replica.folder.FolderLayout;
+import dev.hindsight.replica.history.ChangeLog;
 import java.nio.file.Path;
 
 /**
@@ -12,6 +14,6 @@ public record ShardSize(int shard, long bytes, boolean serving, boolean inRange)
   /** Whether a path within a node's folder of shards is of a kept state, or of retained changes. */
   public static boolean isKeptForDays(Path file) {
     String part = file.getNameCount() > 1 ? file.getName(1).toString() : "";
-    return part.equals(RollbackCheckpoints.FOLDER) || part.startsWith(ChangeLog.PREFIX);
+    return part.equals(FolderLayout.ROLLBACK_STATES) || part.startsWith(ChangeLog.PREFIX);
   }
 }

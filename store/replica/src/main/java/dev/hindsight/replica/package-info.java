@@ -33,23 +33,8 @@
  *
  * <p>A query that needs a commit which the replica lacks waits up to 7 s while it is fetched.
  *
- * <h2>A shard's folder</h2>
- *
- * <ul>
- *   <li>{@code data-N/}: The stored data. The highest number counts.
- *   <li>{@code log/NUMBER.log}: Staged batches and recent commits, as records of a length, a
- *       CRC-32C and a payload.
- *   <li>{@code kept/FROM-TO/}: Links to the data as it was before a bulk write. {@code readings/}
- *       has those that a rollback is reading.
- *   <li>{@code changes-HISTORY/}: The commits of the last days; see {@code ChangeLog}. Its file
- *       {@code lenders} names the folders from which history has yet to come.
- *   <li>{@code loads/ID/NUMBER}: Segments of running and recent loads.
- *   <li>{@code incoming/}: Files that are being copied from a peer.
- *   <li>{@code provenance}: The shard and the history that it is of.
- *   <li>{@code first-era}: The identity of its cluster, also in {@code data-N/} and {@code log/}.
- *       Folders of another go to {@code ../foreign/}.
- *   <li>{@code ../aside/}: Folders that were set aside. Only an operator deletes them.
- * </ul>
+ * <p>The package {@code folder} has a shard's files, {@code history} its retained changes and
+ * rollback states, and {@code salvage} the operator's tool for a fenced store.
  *
  * <p>{@code RandomFaultsTest} runs the real writer, replica and ledger over simulated disks and
  * messages; {@code -Dseeds=10000} makes it longer.

@@ -19,6 +19,7 @@ import dev.hindsight.ledger.keeper.StatusReport;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.raft.LedgerServer;
+import dev.hindsight.replica.salvage.Salvage;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;

@@ -13,6 +13,8 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
+import dev.hindsight.replica.salvage.Salvage;
+import dev.hindsight.replica.salvage.SavedWrites;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -8,6 +8,7 @@ import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.replica.folder.ShardFolder;
 import dev.hindsight.storage.SegmentBuilder;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.wire.LocalNetworks;

@@ -11,6 +11,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Quad;
+import dev.hindsight.replica.salvage.Salvage;
+import dev.hindsight.replica.salvage.SavedWrites;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.ledger.protocol.StartOrder;
+import dev.hindsight.replica.salvage.Salvage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

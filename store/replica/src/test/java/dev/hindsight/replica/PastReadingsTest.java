@@ -11,6 +11,7 @@ import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.replica.history.RollbackCheckpoints;
 import dev.hindsight.storage.ShardChange;
 import dev.hindsight.writer.protocol.ReplicaRequest.ReadKept;
 import java.io.IOException;

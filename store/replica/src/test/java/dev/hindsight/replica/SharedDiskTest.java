@@ -2,6 +2,9 @@ package dev.hindsight.replica;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.hindsight.replica.folder.PeerFiles;
+import dev.hindsight.replica.folder.SharedDisk;
+import dev.hindsight.replica.folder.StagedSegments;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.SegmentFile;

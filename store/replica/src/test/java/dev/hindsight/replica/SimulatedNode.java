@@ -19,6 +19,8 @@ import dev.hindsight.ledger.keeper.KeeperMetadata;
 import dev.hindsight.ledger.keeper.KeptOutlines;
 import dev.hindsight.ledger.keeper.Replicas;
 import dev.hindsight.replica.SimulatedDisk.Platter;
+import dev.hindsight.replica.folder.Commit;
+import dev.hindsight.replica.folder.Provenance;
 import dev.hindsight.simulation.MemoryDisk;
 import dev.hindsight.simulation.Simulator;
 import dev.hindsight.wire.Service;

@@ -143,7 +143,7 @@ final class Branch implements KeptLog.Observer {
         .toList();
   }
 
-  long lastCommit(int shard) {
+  public long lastCommit(int shard) {
     return log.state().commits(shard, Long.MAX_VALUE).lastCommit();
   }
 
@@ -155,11 +155,11 @@ final class Branch implements KeptLog.Observer {
     return log.outline();
   }
 
-  Catalog catalog() {
+  public Catalog catalog() {
     return log.state().catalog();
   }
 
-  Layout layout() {
+  public Layout layout() {
     return catalog().layout();
   }
 
