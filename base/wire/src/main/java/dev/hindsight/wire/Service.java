@@ -26,7 +26,8 @@ public enum Service {
   QUERY_SAMPLE,
   QUERY_HISTORY,
   TABLES,
-  SOURCES;
+  SOURCES,
+  LOAD_RELAY;
 
   /** Whether its callers go in rounds and bunches, and so expect to wait some milliseconds. */
   boolean isPaced() {

@@ -1,5 +1,20 @@
 package dev.hindsight.copy;
 
+import java.util.function.Supplier;
+import java.util.function.LongFunction;
+import java.util.function.Function;
+import java.util.ArrayDeque;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import dev.hindsight.writer.protocol.SegmentFile;
+import dev.hindsight.wire.Fiber;
+import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.Release;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -26,15 +41,24 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 
-/** The segments that replicas lend for one build or load. For any thread; methods block. */
+/** The segments that are lent for one build or load. For any thread; methods block. */
 final class BorrowedSegments implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BorrowedSegments.class);
+
   private static final long CACHE_BYTES_PER_THREAD = 4 << 20;
   private static final long LEAST_CACHE_BYTES = 32 << 20;
 
   /** A large copy comes from many shards, and each thread reads ahead in all of them at once. */
   private static final int BYTES_PER_CACHED = 32;
 
-  private record Loan(String node, SegmentService.Offer offer) {}
+  /** A relay answers sooner, even while it has no files yet. */
+  private static final long RELAY_ANSWER_MILLIS = 3_000;
+
+  private record Loan(RetryingCalls lender, SegmentLoans.Offer offer) {
+    void tell(byte[] request) {
+      lender.network().tell(lender.node(), lender.service(), request);
+    }
+  }
 
   /** Where a part is read from. Any node may, for as long as its loan lasts. */
   record Origin(int store, String node, long loan, int segment, LentSegments.Outline outline) {
@@ -73,60 +97,117 @@ final class BorrowedSegments implements AutoCloseable {
 
   /** Some predicates of a shard, as of a catalog's version. */
   List<Part> shard(Catalog catalog, Shard shard, Predicate<Term> wanted) {
-    return borrow(shard, SegmentService.request(catalog, shard), wanted);
+    return fromReplicas(
+        shard, SegmentService.request(catalog, shard), loan -> partsOf(loan, shard, wanted));
   }
 
-  /** Some predicates of a shard's part of a load. */
-  List<Part> load(Layout layout, ShardBatch part, Predicate<Term> wanted) {
-    return borrow(layout.shard(part.shard()), SegmentService.request(part), wanted);
+  /**
+   * Some predicates of a shard's part of a load.
+   *
+   * @param relays the gateways to ask before the replicas
+   */
+  List<Part> load(List<String> relays, Layout layout, ShardBatch part, Predicate<Term> wanted) {
+    Shard shard = layout.shard(part.shard());
+    return fromAny(relays, shard, LoadFiles.of(part), loan -> partsOf(loan, shard, wanted));
   }
 
-  private List<Part> borrow(Shard shard, byte[] request, Predicate<Term> wanted) {
+  /** Fetches the same files whole. */
+  void download(
+      List<String> relays, Layout layout, LoadFiles files, Function<SegmentFile, Path> targets) {
+    List<Path> paths = files.all().stream().map(targets).toList();
+    var _ = fromAny(relays, layout.shard(files.shard()), files, loan -> save(loan, paths));
+  }
+
+  private List<Path> save(Loan loan, List<Path> paths) {
+    try {
+      for (int number = 0; number < paths.size(); number++) {
+        RemoteSegments.save(
+            loan.offer.segments().get(number),
+            fetcher(loan.lender, loan.offer.loan(), number),
+            paths.get(number));
+      }
+      return paths;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private <T> T fromAny(List<String> relays, Shard shard, LoadFiles files, Function<Loan, T> use) {
+    byte[] request = files.request();
+    for (String relay : network.level() >= Release.THIRD_LEVEL ? relays : List.<String>of()) {
+      try {
+        byte[] offer;
+        do {
+          checkCancelled.run();
+          offer = Fiber.await(network.call(relay, Service.LOAD_RELAY, request, RELAY_ANSWER_MILLIS));
+        } while (offer.length == 0);
+        return use.apply(
+            begin(new RetryingCalls(network, relay, Service.LOAD_RELAY, checkCancelled), offer));
+      } catch (HindsightException failure) {
+        checkCancelled.run();
+        LOG.debug("{} lent no files of a load: {}", relay, failure.getMessage());
+      }
+    }
+    return fromReplicas(shard, request, use);
+  }
+
+  private <T> T fromReplicas(Shard shard, byte[] request, Function<Loan, T> use) {
     return ReplicaClient.onSome(
         network,
         shard,
         turn -> {
-          String node = turn.node();
-          SegmentService.Offer offer =
-              SegmentService.Offer.decode(new Decoder(turn.await(callsTo(node).call(request))));
-          Loan loan = new Loan(node, offer);
-          loans.add(loan);
-          renewLater(loan);
-          List<Part> parts = new ArrayList<>();
-          for (LentSegments.Outline outline : offer.segments()) {
-            parts.add(
-                open(new Origin(shard.store(), node, offer.loan(), parts.size(), outline), wanted));
-          }
-          return parts;
+          RetryingCalls lender = callsTo(turn.node());
+          return use.apply(begin(lender, turn.await(lender.call(request))));
         });
+  }
+
+  private Loan begin(RetryingCalls lender, byte[] offer) {
+    Loan loan = new Loan(lender, SegmentLoans.Offer.decode(new Decoder(offer)));
+    loans.add(loan);
+    renewLater(loan);
+    return loan;
+  }
+
+  private List<Part> partsOf(Loan loan, Shard shard, Predicate<Term> wanted) {
+    List<Part> parts = new ArrayList<>();
+    for (LentSegments.Outline outline : loan.offer.segments()) {
+      Origin origin =
+          new Origin(shard.store(), loan.lender.node(), loan.offer.loan(), parts.size(), outline);
+      parts.add(open(origin, loan.lender, wanted));
+    }
+    return parts;
   }
 
   private RetryingCalls callsTo(String node) {
     return new RetryingCalls(network, node, Service.SEGMENTS, checkCancelled);
   }
 
-  /** Some predicates of a segment that has been lent, perhaps to another node. */
+  /** Some predicates of a segment that a replica has lent, perhaps to another node. */
   Part open(Origin origin, Predicate<Term> wanted) {
-    RetryingCalls calls = callsTo(origin.node);
-    RemoteSegments.Fetcher fetcher =
-        (deletedRows, offset, length) -> {
-          fetchedBytes.add(length);
-          return calls.begin(
-              SegmentService.readRequest(origin.loan, origin.segment, deletedRows, offset, length));
-        };
+    return open(origin, callsTo(origin.node), wanted);
+  }
+
+  private Part open(Origin origin, RetryingCalls calls, Predicate<Term> wanted) {
     RemoteSegments.UsageFetcher usage =
         network.level() < Release.THIRD_LEVEL
             ? null
             : (predicates, offset) ->
                 calls.begin(
-                    SegmentService.usageRequest(origin.loan, origin.segment, predicates, offset));
+                    SegmentLoans.usageRequest(origin.loan, origin.segment, predicates, offset));
     Part part =
         new Part(
             origin.store,
-            remote.open(origin.outline, wanted, fetcher, usage),
+            remote.open(origin.outline, wanted, fetcher(calls, origin.loan, origin.segment), usage),
             origin.outline.subtracted());
     origins.put(part, origin);
     return part;
+  }
+
+  private RemoteSegments.Fetcher fetcher(RetryingCalls lender, long loan, int segment) {
+    return (deletedRows, offset, length) -> {
+      fetchedBytes.add(length);
+      return lender.begin(SegmentLoans.readRequest(loan, segment, deletedRows, offset, length));
+    };
   }
 
   Origin originOf(Part part) {
@@ -135,11 +216,11 @@ final class BorrowedSegments implements AutoCloseable {
 
   /** A build may not come back to a segment for minutes. */
   private void renewLater(Loan loan) {
-    CompletableFuture.delayedExecutor(SegmentService.LEASE_NANOS / 5, TimeUnit.NANOSECONDS)
+    CompletableFuture.delayedExecutor(SegmentLoans.LEASE_NANOS / 5, TimeUnit.NANOSECONDS)
         .execute(
             () -> {
               if (loans.contains(loan)) {
-                network.tell(loan.node, Service.SEGMENTS, loan.offer.renewRequest());
+                loan.tell(loan.offer.renewRequest());
                 renewLater(loan);
               }
             });
@@ -158,7 +239,7 @@ final class BorrowedSegments implements AutoCloseable {
   @Override
   public void close() {
     for (Loan loan; (loan = loans.poll()) != null; ) {
-      network.tell(loan.node, Service.SEGMENTS, loan.offer.returnRequest());
+      loan.tell(loan.offer.returnRequest());
     }
     remote.close();
   }

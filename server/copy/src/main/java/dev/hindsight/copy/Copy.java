@@ -82,7 +82,7 @@ final class Copy {
 
   /** A copy with no tables yet. The callback runs under its lock. */
   Copy(CopyScope scope, Path folder, Catalog heard, Runnable onLag) {
-    this(scope, CopyProfile.ofGateway(), folder, heard, onLag);
+    this(scope, CopyProfile.ofGateway(List.of()), folder, heard, onLag);
   }
 
   Copy(CopyScope scope, CopyProfile profile, Path folder, Catalog heard, Runnable onLag) {

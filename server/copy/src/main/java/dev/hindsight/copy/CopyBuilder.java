@@ -268,7 +268,8 @@ final class CopyBuilder {
   Load stage(List<ShardBatch> batches, Predicate<Term> wanted) {
     Layout layout = copy.heard().layout();
     List<ShardBatch> filed = batches.stream().filter(part -> part.batch().hasFiles()).toList();
-    return stage(segments -> flat(all(filed, part -> segments.load(layout, part, wanted))));
+    List<String> relays = copy.profile.loadRelays();
+    return stage(segments -> flat(all(filed, part -> segments.load(relays, layout, part, wanted))));
   }
 
   /** Frees what earlier loads have replaced or cleared, and the bits that told their rows apart. */

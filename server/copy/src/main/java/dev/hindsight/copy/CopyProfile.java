@@ -1,5 +1,6 @@
 package dev.hindsight.copy;
 
+import java.util.List;
 import dev.hindsight.catalog.KeyRange;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -13,9 +14,10 @@ import java.util.concurrent.locks.ReentrantLock;
  * @param merging held while it is built from segments. A node's parts take turns, since each build
  *     uses all cores and much of the heap
  * @param onPublish hears that it is exact at a further version. It runs under the copy's lock
+ * @param loadRelays the gateways that it asks for the files of a load, before the replicas
  */
-record CopyProfile(KeyRange keys, boolean isPart, Lock merging, Runnable onPublish) {
-  static CopyProfile ofGateway() {
-    return new CopyProfile(KeyRange.ALL, false, new ReentrantLock(), () -> {});
+record CopyProfile(KeyRange keys, boolean isPart, Lock merging, Runnable onPublish, List<String> loadRelays) {
+  static CopyProfile ofGateway(List<String> loadRelays) {
+    return new CopyProfile(KeyRange.ALL, false, new ReentrantLock(), () -> {}, loadRelays);
   }
 }

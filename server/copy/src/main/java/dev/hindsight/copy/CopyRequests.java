@@ -42,10 +42,7 @@ final class CopyRequests implements Network.Handler {
       case LentImage.RETURN -> BlockingWork.call(threads, () -> copyLender.takeBack(in.fixed()));
       case CopyLender.BORROW ->
           BlockingWork.call(threads, () -> lend(CopyScope.decode(in), in.fixed()));
-      case LoadNotices.EXPECT ->
-          expect(ShardBatch.decode(in.bytes()))
-              .handle((_, _) -> new byte[0])
-              .completeOnTimeout(new byte[1], LoadNotices.POLL_MILLIS, TimeUnit.MILLISECONDS);
+      case LoadNotices.EXPECT -> LoadNotices.polled(expect(ShardBatch.decode(in.bytes())));
       case RunningLoads.NOTICE -> CompletableFuture.completedFuture(maintenance.hearOfLoads(in));
       case BuildHelpService.JOIN -> maintenance.help.join(in);
       case BuildHelpService.TASK -> maintenance.help.task(in);

@@ -58,7 +58,7 @@ public final class PartCopy implements AutoCloseable {
             peers,
             ledger,
             CopySettings.NONE,
-            new CopyProfile(part.keys(), true, merging, views::published),
+            new CopyProfile(part.keys(), true, merging, views::published, List.of()),
             (_, _) -> new ScopeAssigner.Assignment(scope, holders, "it holds " + nameIn(heard)),
             folder,
             held,

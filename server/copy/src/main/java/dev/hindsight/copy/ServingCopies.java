@@ -1,5 +1,6 @@
 package dev.hindsight.copy;
 
+import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.copy.HeldCopies.Kept;
@@ -42,6 +43,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
   private final HeldCopies held;
   private final CopyMaintenance maintenance;
   private final LoadNotices notices;
+  private final LoadRelay relay;
   private final List<String> gateways;
 
   private ServingCopies(
@@ -52,11 +54,19 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
       ScopeAssigner placement,
       Path folder) {
     held = new HeldCopies(settings.limitBytes());
+    GatewayTree tree = new GatewayTree(gateways);
+    List<String> ancestors = tree.ancestorsOf(network.self());
+    List<String> relays = new ArrayList<>(ancestors);
+    if (!tree.childrenOf(network.self()).isEmpty()) {
+      // It fetches the files for its children anyway.
+      relays.addFirst(network.self());
+    }
     maintenance =
         new CopyMaintenance(
-            network, ledger, settings, CopyProfile.ofGateway(), placement, folder, held, threads);
+            network, ledger, settings, CopyProfile.ofGateway(relays), placement, folder, held, threads);
     this.gateways = gateways;
     notices = new LoadNotices(network, gateways, settings);
+    relay = new LoadRelay(network, ledger, notices, ancestors, folder);
   }
 
   /**
@@ -79,6 +89,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     }
     network.serve(
         Service.COPY, new CopyRequests(ledger, copies.held, copies.maintenance, copies.threads));
+    network.serve(Service.LOAD_RELAY, copies.relay);
     ledger.listen(new BarredCopies(copies.held, settings));
     ledger.listen(copies.held);
     copies.maintenance.start();
@@ -113,6 +124,11 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
   /** How many requests of other gateways' builds it has worked on. */
   public long sharedTasks() {
     return maintenance.help.tasks();
+  }
+
+  /** How often it has lent a shard's files of a load to a gateway. */
+  long relayedLoads() {
+    return relay.loans();
   }
 
   /** Has a copy built, as a query would. */
@@ -167,6 +183,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     List<Kept> open = held.all();
     open.forEach(kept -> kept.copy().end("the gateway is stopping"));
     tablesOf(open).forEach(tables -> tables.text().indexes().stop());
+    relay.close();
     threads.close();
     maintenance.copyLender.close();
     tablesOf(open).forEach(CompactStore::close);

@@ -80,7 +80,7 @@ final class CopyCluster implements AutoCloseable {
               ServingCopies.start(
                   toPeers.apply(network),
                   muffled,
-                  GATEWAYS,
+                  gateways,
                   settings,
                   placement,
                   folder.resolve(name)));
@@ -147,6 +147,9 @@ final class CopyCluster implements AutoCloseable {
   private final Map<String, LedgerClient> tableLedgers = new HashMap<>();
   private final Set<String> refusing = ConcurrentHashMap.newKeySet();
   final Path folder;
+
+  /** The gateways as later holders know them. */
+  List<String> gateways = GATEWAYS;
 
   /** How later holders' copies reach other nodes. */
   UnaryOperator<Network> toPeers = UnaryOperator.identity();
@@ -226,6 +229,11 @@ final class CopyCluster implements AutoCloseable {
             Confinement.NONE,
             (_, _) -> 64 << 20,
             folder.resolve(node + "-tables")));
+  }
+
+  /** Cuts a node off from all others. */
+  void isolate(String node) {
+    networks.isolate(node);
   }
 
   /** Has a node's tables hear of all commits so far. */

@@ -88,7 +88,7 @@ public final class LentSegments implements AutoCloseable {
     LentSegments lent = new LentSegments();
     try {
       for (Path file : Stream.concat(subtracted.stream(), added.stream()).toList()) {
-        lent.held.add(Segment.openPaged(file, lent.held.size() < subtracted.size()));
+        lent.held.add(Segment.openToPassOn(file, lent.held.size() < subtracted.size()));
         lent.offered.add(new Offered(lent.held.getLast(), new BitSet(), List.of()));
       }
       return lent;

@@ -1,5 +1,15 @@
 package dev.hindsight.storage;
 
+import java.util.zip.CheckedOutputStream;
+import java.util.zip.CRC32C;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import java.io.OutputStream;
+import java.io.IOException;
 import static dev.hindsight.storage.PageCache.NO_TICKET;
 import static dev.hindsight.storage.PageCache.PAGE_BITS;
 import static dev.hindsight.storage.PageCache.PAGE_BYTES;
@@ -24,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@link LentSegments} where they lie, through one cache of pages. Of a large segment, little
- * more than is read is fetched. Nothing touches the disk. For any thread.
+ * more than is read is fetched. Only {@link #save} touches the disk. For any thread.
  */
 public final class RemoteSegments implements AutoCloseable {
   private static final int RUN_PAGES = LentSegments.MOST_READ_BYTES / PAGE_BYTES;
@@ -144,6 +154,34 @@ public final class RemoteSegments implements AutoCloseable {
     return all.toBytes();
   }
 
+  /** Writes all of a segment of a load to a file, which can be lent in turn. It blocks. */
+  public static void save(LentSegments.Outline outline, Fetcher fetcher, Path target)
+      throws IOException {
+    int step = LentSegments.MOST_READ_BYTES;
+    Queue<Supplier<byte[]>> asked = new ArrayDeque<>();
+    CRC32C checksum = new CRC32C();
+    try (OutputStream out = new CheckedOutputStream(Files.newOutputStream(target), checksum)) {
+      for (long written = 0, next = 0; written < outline.length(); written += step) {
+        for (; asked.size() <= MOST_RUNS_AHEAD && next < outline.length(); next += step) {
+          asked.add(fetcher.fetch(false, next, (int) Math.min(step, outline.length() - next)));
+        }
+        out.write(whole(asked.remove().get(), Math.min(step, outline.length() - written)));
+      }
+      out.write(
+          ByteBuffer.allocate(StoredFile.FOOTER_BYTES)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .putInt((int) checksum.getValue())
+              .array());
+    }
+  }
+
+  private static byte[] whole(byte[] bytes, long length) {
+    if (bytes.length != length) {
+      throw new HindsightException(ErrorCode.NOT_READY, "a segment arrived in part");
+    }
+    return bytes;
+  }
+
   private MemorySegment allocate(long bytes, long alignment) {
     sourceBytes.addAndGet(bytes);
     return arena.allocate(bytes, alignment);
@@ -198,10 +236,7 @@ public final class RemoteSegments implements AutoCloseable {
     @Override
     public long load(PageCache cache, PageTable tickets, int page) {
       Run run = runAt(tickets, page);
-      byte[] bytes = run.bytes.get();
-      if (bytes.length != run.length) {
-        throw new HindsightException(ErrorCode.NOT_READY, "a segment arrived in part");
-      }
+      byte[] bytes = whole(run.bytes.get(), run.length);
       return cache.loadAll(tickets, run.firstPage, bytes)[page - run.firstPage];
     }
 

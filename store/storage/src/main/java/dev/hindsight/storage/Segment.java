@@ -112,6 +112,12 @@ final class Segment implements Layer {
     return open(path, negated, checksum, SegmentMemory.openPaged(path, checksum));
   }
 
+  /** The same for a file that is only copied out, piece by piece. */
+  static Segment openToPassOn(Path path, boolean negated) throws IOException {
+    int checksum = StoredFile.check(path, MARKER);
+    return open(path, negated, checksum, SegmentMemory.openToPassOn(path, checksum));
+  }
+
   private static Segment open(Path path, boolean negated, int checksum, SegmentBytes file)
       throws IOException {
     try {

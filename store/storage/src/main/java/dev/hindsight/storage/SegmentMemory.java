@@ -36,6 +36,9 @@ final class SegmentMemory {
           NativeMemory.allocate(Math.max(HEAP_BYTES, budget()), Arena.global()),
           bytes -> bytes <= roomForPages());
 
+  private static final PageCache PASSING_PAGES =
+      new PageCache(NativeMemory.allocate(16 << 20, Arena.global()), _ -> true);
+
   private static volatile boolean spareIsPromised;
   private static volatile boolean cold;
 
@@ -82,11 +85,20 @@ final class SegmentMemory {
     }
   }
 
-  /** Opens a file that is only passed on, and so takes none of the budget for copies. */
+  /** Opens a file that no query reads, and so takes none of the budget for copies. */
   static SegmentBytes openPaged(Path path, int checksum) throws IOException {
+    return openPaged(path, checksum, PAGES);
+  }
+
+  /** The same through a small cache of its own, since a gateway has no budget for pages. */
+  static SegmentBytes openToPassOn(Path path, int checksum) throws IOException {
+    return openPaged(path, checksum, PASSING_PAGES);
+  }
+
+  private static SegmentBytes openPaged(Path path, int checksum, PageCache cache) throws IOException {
     RandomFile source = RandomFile.toRead(path);
     try {
-      return new PagedFile(new CheckedPages(path, source, checksum), PAGES);
+      return new PagedFile(new CheckedPages(path, source, checksum), cache);
     } catch (IOException | RuntimeException failure) {
       source.close();
       throw failure;
