@@ -1,5 +1,6 @@
 package dev.hindsight.ledger;
 
+import java.util.List;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -18,9 +19,9 @@ public interface CommitListener {
    */
   void jumped(Catalog to);
 
-  /** Whether changes should be pushed as they happen, since this node takes few snapshots. */
-  default boolean isEager() {
-    return false;
+  /** The shards whose commits should be pushed at once, since this node takes few snapshots. */
+  default List<Integer> awaitedShards() {
+    return List.of();
   }
 
   /** A commit whose record does not list all that it touches. It counts as a jump, by default. */

@@ -1,5 +1,6 @@
 package dev.hindsight.copy.parts;
 
+import dev.hindsight.catalog.Shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -285,8 +286,14 @@ public final class StoreTables implements ShardViews, AutoCloseable {
     }
 
     @Override
-    public boolean isEager() {
-      return isOftenAsked;
+    public List<Integer> awaitedShards() {
+      Catalog known = heard;
+      return known == null || !isOftenAsked
+          ? List.of()
+          : parts.keySet().stream()
+              .flatMap(part -> part.shards(known.layout()).stream())
+              .map(Shard::id)
+              .toList();
     }
 
     @Override

@@ -269,8 +269,8 @@ final class FeedFollower {
     }
     Encoder question =
         request.offset.encode(LedgerRequest.FEED.begin()).bool(followed.replays()).bool(urgent);
-    if (network.level() >= Release.THIRD_LEVEL && followed.isEager()) {
-      question.bool(true);
+    if (network.level() >= Release.THIRD_LEVEL) {
+      question.list(followed.awaitedShards(), (out, shard) -> out.number(shard));
     }
     network
         .callApart(

@@ -49,9 +49,9 @@ public final class FollowedCatalog {
     return replays;
   }
 
-  /** Whether anyone waits for each change. */
-  boolean isEager() {
-    return listeners.stream().anyMatch(CommitListener::isEager);
+  /** The shards for each of whose commits someone waits. */
+  List<Integer> awaitedShards() {
+    return listeners.stream().flatMap(listener -> listener.awaitedShards().stream()).toList();
   }
 
   /** Whether the sender's versions may be followed. */

@@ -65,8 +65,8 @@ public final class FeedService {
     /** For how long there has been more to send. */
     int lingeredTicks;
 
-    /** Whether nothing is to wait for a version to ride with. Only readers of level 3 say so. */
-    boolean isEager;
+    /** The shards whose commits are pushed at once. Only readers of level 3 name any. */
+    List<Integer> awaitedShards = List.of();
   }
 
   private static final class Request extends CompletableFuture<byte[]> {
@@ -133,7 +133,7 @@ public final class FeedService {
     Offset offset = Offset.decode(in);
     boolean replays = in.bool();
     boolean urgent = in.bool();
-    boolean eager = in.hasMore() && in.bool();
+    List<Integer> awaitedShards = in.hasMore() ? in.list(Decoder::natural) : List.of();
     Catalog catalog = source.catalog();
     List<Runnable> answers = new ArrayList<>();
     Request request;
@@ -142,7 +142,7 @@ public final class FeedService {
         return CompletableFuture.failedFuture(closed);
       }
       request = new Request(offset, reader(offset), replays);
-      request.reader.isEager = eager;
+      request.reader.awaitedShards = awaitedShards;
       Request replaced = held.remove(offset.reader());
       if (replaced != null) {
         answers.add(
@@ -198,7 +198,16 @@ public final class FeedService {
     return needsWhole(request, catalog)
         || (request.offset.sharesEra(catalog)
             && feed.bytesBetween(request.reader.sent, source.through(catalog))
-                >= (request.reader.isEager ? 1 : PUSH_BYTES));
+                >= (isAwaited(request.reader, catalog) ? 1 : PUSH_BYTES));
+  }
+
+  private static boolean isAwaited(Reader reader, Catalog catalog) {
+    for (int shard : reader.awaitedShards) {
+      if (shard < catalog.layout().shards().size() && catalog.lastCommit(shard) > reader.sent) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A catalog is the cheaper way for a reader that has no use for the changes themselves. */
