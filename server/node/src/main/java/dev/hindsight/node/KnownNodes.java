@@ -1,5 +1,6 @@
 package dev.hindsight.node;
 
+import dev.hindsight.gateway.routes.SpotCheck;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.gateway.routes.NodeDirectory;
@@ -26,9 +27,13 @@ import java.util.concurrent.CompletableFuture;
  * be older than the last change. Where there are relays, they ask the other nodes for it.
  */
 record KnownNodes(
-    ClusterConfig config, String self, List<String> relays, Network network, LedgerClient ledger)
+    ClusterConfig config, String self, List<String> relays, Network network, LedgerClient ledger, SpotCheck spotCheck)
     implements NodeDirectory {
   private static final long TIMEOUT_MILLIS = 1000;
+
+  KnownNodes(ClusterConfig config, String self, List<String> relays, Network network, LedgerClient ledger) {
+    this(config, self, relays, network, ledger, new SpotCheck(network, config.nodesWith(Role.GATEWAY).size()));
+  }
 
   @Override
   public CompletableFuture<List<Member>> ask() {
@@ -55,7 +60,7 @@ record KnownNodes(
   @Override
   public CompletableFuture<Optional<ReplicaCensus>> sharedCensus(Layout layout) {
     CompletableFuture<Optional<ReplicaCensus>> told = HealthRelay.replicas(network, relays, layout);
-    return relays.isEmpty() ? told : ReplicaCensus.spotCheck(network, layout, told);
+    return relays.isEmpty() ? told : spotCheck.check(layout, told);
   }
 
   static CompletableFuture<List<Member>> ask(Network network, Map<String, Set<Role>> nodes) {

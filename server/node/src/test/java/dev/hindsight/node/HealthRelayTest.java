@@ -1,5 +1,6 @@
 package dev.hindsight.node;
 
+import dev.hindsight.gateway.routes.SpotCheck;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -113,8 +114,7 @@ final class HealthRelayTest {
 
       assertEquals(
           relayReaches == gatewayReaches ? Optional.of(told) : Optional.empty(),
-          ReplicaCensus.spotCheck(
-                  gateway, LAYOUT, CompletableFuture.completedFuture(Optional.of(told)))
+          new SpotCheck(gateway, 1).check(LAYOUT, CompletableFuture.completedFuture(Optional.of(told)))
               .join());
     }
   }
@@ -139,8 +139,7 @@ final class HealthRelayTest {
 
       assertEquals(
           Optional.empty(),
-          ReplicaCensus.spotCheck(
-                  gateway, layout, CompletableFuture.completedFuture(Optional.of(told)))
+          new SpotCheck(gateway, 1).check(layout, CompletableFuture.completedFuture(Optional.of(told)))
               .join());
     }
   }

@@ -40,27 +40,6 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
   }
 
   /**
-   * Another node's census, unless this one finds otherwise in the one shard of each store that it
-   * asks itself: one of the two is then cut off from that store. It does not fail.
-   */
-  public static CompletableFuture<Optional<ReplicaCensus>> spotCheck(
-      Network network, Layout layout, CompletableFuture<Optional<ReplicaCensus>> told) {
-    // Always the same ones, so that the verdict is steady.
-    List<Shard> samples =
-        layout.liveStores().stream()
-            .map(store -> layout.shardsOf(store.id()))
-            .map(shards -> shards.get(Math.floorMod(network.self().hashCode(), shards.size())))
-            .toList();
-    return told.thenCombine(
-        take(network, samples),
-        (other, own) ->
-            other.filter(
-                each ->
-                    samples.stream()
-                        .allMatch(sample -> each.hasMajority(sample) == own.hasMajority(sample))));
-  }
-
-  /**
    * Whether a shard of a store has too few voters left for a write. Only those that cannot be
    * reached or answer no ping count as lost. A slow one may just be busy, and one that is not ready
    * may be opening the halves of a split. It does not fail.
@@ -83,7 +62,7 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
     return down;
   }
 
-  private boolean hasMajority(Shard shard) {
+  boolean hasMajority(Shard shard) {
     return servingVoters(shard) >= shard.majority();
   }
 
@@ -91,7 +70,7 @@ public record ReplicaCensus(Map<Integer, Map<String, Long>> applied, Set<String>
     return (int) shard.voters().stream().filter(serving(shard.id())::containsKey).count();
   }
 
-  private static CompletableFuture<ReplicaCensus> take(Network network, List<Shard> shards) {
+  static CompletableFuture<ReplicaCensus> take(Network network, List<Shard> shards) {
     ReplicaCensus census =
         new ReplicaCensus(new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet());
     return CompletableFuture.allOf(
