@@ -54,7 +54,7 @@ public record SourceRoutes(Refresher refresher, StatusBoard board, String self) 
             .filter(each -> call.rights().canRead(each.storeIn(call.catalog()).id()))
             .toList();
     if (!visible.isEmpty()) {
-      call.exchange().await(board.exchange(call.catalog()));
+      call.exchange().await(board.update(call.catalog()));
     }
     return visible.stream().map(board::describe).toList();
   }

@@ -126,7 +126,7 @@ public final class Refresher implements Network.Handler, AutoCloseable {
           () -> interval != null && board.of(source).isDue(interval, ScaledTime.nanos());
       if (source.gateway().equals(network.self())) {
         queue.nextIf(source.store(), due);
-      } else if (due.getAsBoolean()) {
+      } else if (board.watches(source.gateway()) && due.getAsBoolean()) {
         Fiber.await(takeOverIfSilent(source, snapshot));
       }
     }
@@ -191,6 +191,9 @@ public final class Refresher implements Network.Handler, AutoCloseable {
         }
         case null -> {
           unanswered = true;
+          if (!board.watches(source.gateway())) {
+            exchange.await(board.ask(source.gateway()));
+          }
           exchange.await(takeOverIfSilent(source, snapshot));
           Fiber.sleepNanos(PAUSE_NANOS);
         }

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.sources;
 
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
@@ -37,11 +38,14 @@ public final class StatusBoard {
   private static final SealedFile FILE = new SealedFile("source statuses", 1);
   private static final long ASK_MILLIS = 1000;
 
+  private static final int MOST_ALL_ASKED = 16;
+
   /** The tag of its request to the {@code SOURCES} service. */
   static final int STATUSES = 0;
 
   private final Network network;
   private final List<String> gateways;
+  private final List<String> neighbours;
   private final Path file;
   private final Map<Long, SourceStatus> byId = new ConcurrentHashMap<>();
 
@@ -56,12 +60,23 @@ public final class StatusBoard {
   public StatusBoard(Network network, List<String> gateways, Path file) {
     this.network = network;
     this.gateways = gateways;
+    neighbours = neighboursOf(network.self(), gateways);
     this.file = file;
     try {
       FILE.readIfIntact(file).ifPresent(this::restore);
     } catch (IOException failure) {
       LOG.warn("The ages of sources could not be read: {}", failure.getMessage());
     }
+  }
+
+  /** All of a few gateways. Of many, those 1, 2, 4 and so on places ahead, in a ring. */
+  private static List<String> neighboursOf(String self, List<String> gateways) {
+    int place = gateways.indexOf(self);
+    return gateways.size() <= MOST_ALL_ASKED
+        ? gateways
+        : IntStream.iterate(1, ahead -> ahead < gateways.size(), ahead -> 2 * ahead)
+            .mapToObj(ahead -> gateways.get((place + ahead) % gateways.size()))
+            .toList();
   }
 
   /** Only the time of day can tell for how long the gateway was down. */
@@ -83,13 +98,35 @@ public final class StatusBoard {
     save();
   }
 
-  /** Asks the other gateways what they know. It never fails. */
-  public CompletableFuture<?> exchange(Catalog catalog) {
+  /**
+   * One round of gossip, which never fails. Among a thousand gateways, news reaches all in ten
+   * rounds, and ten of them notice that a source's gateway is silent.
+   */
+  CompletableFuture<?> exchange(Catalog catalog) {
+    // One that was added since this one started is nobody's neighbour.
+    return askNeighboursAnd(gatewaysOfSources(catalog).filter(name -> !gateways.contains(name)));
+  }
+
+  /** Hears the latest of each source, from its own gateway too. It never fails. */
+  public CompletableFuture<?> update(Catalog catalog) {
+    return askNeighboursAnd(gatewaysOfSources(catalog));
+  }
+
+  private static Stream<String> gatewaysOfSources(Catalog catalog) {
+    return Source.allIn(catalog).stream().map(Source::gateway);
+  }
+
+  private CompletableFuture<?> askNeighboursAnd(Stream<String> others) {
     return CompletableFuture.allOf(
-        Stream.concat(gateways.stream(), Source.allIn(catalog).stream().map(Source::gateway))
+        Stream.concat(neighbours.stream(), others)
             .distinct()
             .map(this::ask)
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Whether each round asks a gateway, so that its silence is known. */
+  boolean watches(String gateway) {
+    return neighbours.contains(gateway) || !gateways.contains(gateway);
   }
 
   /** Asks one. It never fails. */
