@@ -1,5 +1,7 @@
 package dev.hindsight.copy;
 
+import java.util.stream.IntStream;
+import static java.util.Objects.requireNonNullElse;
 import dev.hindsight.copy.CopyLender.Answer;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Time;
@@ -47,6 +49,9 @@ final class LenderChoice {
   private static final int BUILDERS_ASKED = 3;
   private static final int OTHERS_ASKED = 3;
 
+  /** Those after so many in the list leave the builders alone for as long as they can. */
+  private static final int FRONT = 16;
+
   /** The other holders, and time. */
   interface Peers {
     /** After {@code YES} the copy is here. */
@@ -70,6 +75,10 @@ final class LenderChoice {
   private final Runnable checkCancelled;
   private final List<String> builders;
   private final List<String> others;
+
+  /** Whom a holder behind the front waits for. Each is asked by a few, however many there are. */
+  private final List<String> ahead;
+
   private final long patienceNanos;
   private final long silenceNanos;
   private long promisedNanos;
@@ -79,6 +88,13 @@ final class LenderChoice {
     this.peers = peers;
     this.checkCancelled = checkCancelled;
     builders = holders.subList(0, Math.clamp(holders.indexOf(self), 0, BUILDERS_ASKED));
+    int place = holders.indexOf(self);
+    ahead =
+        place < FRONT
+            ? List.of()
+            : IntStream.of(place - 1, place / 2, place / 2 - 1, place / 4)
+                .mapToObj(holders::get)
+                .toList();
     others = new ArrayList<>(holders);
     others.remove(self);
     others.removeAll(builders);
@@ -93,7 +109,8 @@ final class LenderChoice {
     long start = peers.nanos();
     promisedNanos = start;
     for (int round = 0; peers.nanos() - start < patienceNanos; round++) {
-      Answer answer = askAround(round % ROUNDS_PER_SURVEY == 0);
+      Answer answer = askAhead();
+      answer = answer == Answer.NO ? askAround(round % ROUNDS_PER_SURVEY == 0) : answer;
       if (answer == Answer.YES || answer == Answer.NO) {
         return answer == Answer.YES;
       }
@@ -101,6 +118,16 @@ final class LenderChoice {
       peers.sleep(Math.clamp(pause, LEAST_PAUSE_NANOS, MOST_PAUSE_NANOS));
     }
     return false;
+  }
+
+  /** The most hopeful answer of those ahead, which wait for the builder in the same way. */
+  private Answer askAhead() {
+    Answer best = Answer.NO;
+    for (int at = 0; at < ahead.size() && best != Answer.YES; at++) {
+      best = better(best, requireNonNullElse(ask(ahead.get(at)), Answer.NO));
+    }
+    promisedNanos = best == Answer.NO ? promisedNanos : peers.nanos();
+    return best;
   }
 
   /** The most hopeful answer. While a builder is at work, others are asked only in a survey. */
