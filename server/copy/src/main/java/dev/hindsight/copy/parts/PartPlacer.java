@@ -135,8 +135,10 @@ final class PartPlacer {
     NodeRoom room = new NodeRoom(reports, zones);
     ranked.forEach(draft -> keepHolders(draft, nodes, room));
     List<Draft> wanted = ranked.stream().filter(draft -> draft.isWanted).toList();
-    wanted.forEach(draft -> addFirstHolders(draft, room));
-    addHoldersForLoad(wanted, nodes, room);
+    List<String> anyNodes =
+        reports.keySet().stream().filter(node -> !isLeaving(node, nodes)).toList();
+    wanted.forEach(draft -> addFirstHolders(draft, anyNodes, nodes, room));
+    addHoldersForLoad(wanted, anyNodes, nodes, room);
 
     Map<Integer, List<PartPlacement>> placements = new TreeMap<>();
     for (Store store : catalog.layout().stores()) {
@@ -260,7 +262,7 @@ final class PartPlacer {
   }
 
   /** A lone holder would get the load of all the store's nodes, and could not be hedged. */
-  private void addFirstHolders(Draft draft, NodeRoom room) {
+  private void addFirstHolders(Draft draft, List<String> anyNodes, PartNodes nodes, NodeRoom room) {
     Set<String> own = draft.own;
     long zoneCount = own.stream().map(room::zone).distinct().count();
     boolean isNew = draft.holders.isEmpty();
@@ -270,6 +272,11 @@ final class PartPlacer {
         lacking--) {
       addHolder(draft, own, room);
     }
+    // Its own nodes' memory may all have gone to other stores, which were asked sooner.
+    boolean takesGuests = guestsNeeded(draft.part, nodes, own.size());
+    while (takesGuests && draft.holders.size() < USUAL_HOLDERS) {
+      takesGuests = addHolder(draft, anyNodes, room);
+    }
     if (isNew && draft.holders.size() < Math.min(2, own.size())) {
       draft.holders.forEach(node -> room.give(node, -draft.bytes, 0));
       draft.holders.clear();
@@ -277,9 +284,7 @@ final class PartPlacer {
   }
 
   /** One at a time, each to the part whose holders have the most to do. */
-  private void addHoldersForLoad(List<Draft> wanted, PartNodes nodes, NodeRoom room) {
-    List<String> anyNodes =
-        reports.keySet().stream().filter(node -> !isLeaving(node, nodes)).toList();
+  private void addHoldersForLoad(List<Draft> wanted, List<String> anyNodes, PartNodes nodes, NodeRoom room) {
     Queue<Draft> busiest =
         new PriorityQueue<>(
             Comparator.comparingDouble(draft -> -draft.load.cores() / draft.holders.size()));

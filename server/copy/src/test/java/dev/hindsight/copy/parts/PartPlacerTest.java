@@ -156,6 +156,22 @@ class PartPlacerTest {
   }
 
   @Test
+  void soDoesOneWhoseOwnNodesHaveNoRoomLeft() {
+    requests[BIG] = 10_000;
+    bytes[BIG] = LIMIT * 2 / 3;
+    bytes[SMALL] = LIMIT / 5;
+    silent.addAll(nodes.subList(0, 12));
+    pass(10);
+    silent.clear();
+    requests[BIG] = 100;
+    requests[SMALL] = 8_000;
+    pass(20);
+
+    assertEquals(10, only(SMALL).serving().size());
+    assertTrue(only(SMALL).serving().stream().noneMatch(nodes.subList(18, 21)::contains));
+  }
+
+  @Test
   void aStoreThatOutgrowsItsNodesIsCutAnewWithNoGapInService() {
     requests[BIG] = 50;
     pass(20);
