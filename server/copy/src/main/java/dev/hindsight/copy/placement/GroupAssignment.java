@@ -1,5 +1,6 @@
 package dev.hindsight.copy.placement;
 
+import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -37,15 +38,15 @@ final class GroupAssignment {
 
   /** So many can each have their least holders, and outlive the loss of any zone. */
   int mostGroups() {
-    long largestZone = byZone().values().stream().reduce(0L, Math::max);
+    long largestZone = byZone(gateways).values().stream().reduce(0L, Math::max);
     // Some are left over, so that the last group too finds a second zone.
     int byNumber =
         zonesEach < MOST_ZONES ? gateways.size() / leastHolders() : 2 * gateways.size() / 5;
     return zonesEach < 2 ? byNumber : (int) Math.min(byNumber, gateways.size() - largestZone);
   }
 
-  private Map<String, Long> byZone() {
-    return gateways.stream()
+  private Map<String, Long> byZone(List<String> some) {
+    return some.stream()
         .collect(Collectors.groupingBy(this::zone, HashMap::new, Collectors.counting()));
   }
 
@@ -74,7 +75,7 @@ final class GroupAssignment {
   List<List<String>> seat(int[] seats, List<List<String>> incumbents) {
     Set<String> free = new LinkedHashSet<>(gateways);
     Set<String> settled = incumbents.stream().flatMap(List::stream).collect(Collectors.toSet());
-    Map<String, Long> left = byZone();
+    Map<String, Long> left = byZone(gateways);
     List<List<String>> holders = new ArrayList<>();
     incumbents.forEach(_ -> holders.add(new ArrayList<>()));
     int mostSeats = Arrays.stream(seats).max().orElse(0);
@@ -85,14 +86,13 @@ final class GroupAssignment {
       for (int round = 1; round <= (spreading ? zonesEach : mostSeats); round++) {
         for (int group = 0; group < seats.length; group++) {
           List<String> own = holders.get(group);
-          Predicate<String> fits =
-              gateway -> !spreading || own.stream().noneMatch(inZoneOf(gateway));
           if (own.size() < Math.min(round, seats[group])) {
+            Map<String, Long> ownByZone = byZone(own);
+            ToLongFunction<String> neighbours = gateway -> ownByZone.getOrDefault(zone(gateway), 0L);
             (keeping ? incumbents.get(group).stream().filter(free::contains) : free.stream())
-                .filter(fits)
+                .filter(gateway -> !spreading || neighbours.applyAsLong(gateway) == 0)
                 .min(
-                    Comparator.<String>comparingLong(
-                            gateway -> own.stream().filter(inZoneOf(gateway)).count())
+                    Comparator.comparingLong(neighbours)
                         .thenComparing(settled::contains)
                         .thenComparingLong(gateway -> -left.getOrDefault(zone(gateway), 0L)))
                 .ifPresent(
@@ -106,11 +106,6 @@ final class GroupAssignment {
       }
     }
     return holders;
-  }
-
-  private Predicate<String> inZoneOf(String gateway) {
-    String zone = zone(gateway);
-    return other -> zone(other).equals(zone);
   }
 
   private int zoneCount(List<String> some) {

@@ -38,17 +38,17 @@ final class GroupCosts {
   /** How traffic falls on some groups. */
   static final class Split {
     private final int groups;
-    private final int[] masks;
+    private final long[] masks;
     private final double[] shares;
 
-    private Split(int groups, Map<Integer, Double> shareByGroups) {
+    private Split(int groups, Map<Long, Double> shareByGroups) {
       this.groups = groups;
-      masks = shareByGroups.keySet().stream().mapToInt(Integer::intValue).toArray();
+      masks = shareByGroups.keySet().stream().mapToLong(Long::longValue).toArray();
       shares = shareByGroups.values().stream().mapToDouble(Double::doubleValue).toArray();
     }
 
     /** The share that any of a mask of groups covers. */
-    double covered(int byGroups) {
+    double covered(long byGroups) {
       double sum = 0;
       for (int at = 0; at < masks.length; at++) {
         sum += (masks[at] & byGroups) != 0 ? shares[at] : 0;
@@ -61,8 +61,8 @@ final class GroupCosts {
       double[] loads = new double[groups];
       for (int at = 0; at < masks.length; at++) {
         double each = shares[at] / Math.max(1, holders(masks[at], seats));
-        for (int rest = masks[at]; rest != 0; rest &= rest - 1) {
-          loads[Integer.numberOfTrailingZeros(rest)] += each;
+        for (long rest = masks[at]; rest != 0; rest &= rest - 1) {
+          loads[Long.numberOfTrailingZeros(rest)] += each;
         }
       }
       return loads;
@@ -79,9 +79,9 @@ final class GroupCosts {
 
     /** The mean cost of a query, given the number of gateways in each group. */
     double cost(int[] seats) {
-      int seated = 0;
+      long seated = 0;
       for (int group = 0; group < groups; group++) {
-        seated |= seats[group] > 0 ? 1 << group : 0;
+        seated |= seats[group] > 0 ? 1L << group : 0;
       }
       double covered = covered(seated);
       double local = local(seats);
@@ -92,10 +92,10 @@ final class GroupCosts {
           + IMBALANCE_COST * (busiest - covered);
     }
 
-    private static int holders(int mask, int[] seats) {
+    private static int holders(long mask, int[] seats) {
       int sum = 0;
-      for (int rest = mask; rest != 0; rest &= rest - 1) {
-        sum += seats[Integer.numberOfTrailingZeros(rest)];
+      for (long rest = mask; rest != 0; rest &= rest - 1) {
+        sum += seats[Long.numberOfTrailingZeros(rest)];
       }
       return sum;
     }
@@ -133,11 +133,11 @@ final class GroupCosts {
   }
 
   Split split(List<BitSet> groups) {
-    Map<Integer, Double> shareByGroups = new HashMap<>();
+    Map<Long, Double> shareByGroups = new HashMap<>();
     for (Need need : needs) {
-      int mask = 0;
+      long mask = 0;
       for (int group = 0; group < groups.size(); group++) {
-        mask |= need.isCoveredBy(groups.get(group)) ? 1 << group : 0;
+        mask |= need.isCoveredBy(groups.get(group)) ? 1L << group : 0;
       }
       shareByGroups.merge(mask, need.share, Double::sum);
     }

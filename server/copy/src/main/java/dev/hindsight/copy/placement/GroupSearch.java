@@ -10,7 +10,8 @@ import java.util.stream.Stream;
 
 /** Looks for the groups that serve a workload best, counting what it costs to change to them. */
 final class GroupSearch {
-  private static final int MOST_GROUPS = 16;
+  /** A set of groups is a mask in a long. */
+  private static final int MOST_GROUPS = Long.SIZE - 1;
 
   /** What a shape may be worth in a second group. Little room wants little. */
   private static final double[] AGAIN = {0.001, 0.005, 0.025};
@@ -106,7 +107,7 @@ final class GroupSearch {
     return IntStream.range(0, holders.size())
         .mapToObj(
             at ->
-                new Group(best.scopes.get(at), holders.get(at), List.of(), split.covered(1 << at)))
+                new Group(best.scopes.get(at), holders.get(at), List.of(), split.covered(1L << at)))
         .toList();
   }
 
@@ -114,15 +115,15 @@ final class GroupSearch {
   private List<CopyScope> byUse(List<CopyScope> scopes) {
     GroupCosts.Split split = split(scopes);
     List<CopyScope> ranked = new ArrayList<>();
-    for (int left = (1 << scopes.size()) - 1; left != 0; ) {
-      int among = left;
+    for (long left = (1L << scopes.size()) - 1; left != 0; ) {
+      long among = left;
       int spared =
           BitSet.valueOf(new long[] {among}).stream()
               .boxed()
-              .max(Comparator.comparingDouble(group -> split.covered(among & ~(1 << group))))
+              .max(Comparator.comparingDouble(group -> split.covered(among & ~(1L << group))))
               .orElseThrow();
       ranked.addFirst(scopes.get(spared));
-      left &= ~(1 << spared);
+      left &= ~(1L << spared);
     }
     return ranked;
   }

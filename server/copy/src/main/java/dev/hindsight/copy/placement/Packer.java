@@ -18,6 +18,11 @@ import java.util.stream.Stream;
 final class Packer {
   private static final int PASSES = 2;
 
+  /** Each group past so many must cover this share of the queries, or the search would drag on. */
+  private static final int USUAL_GROUPS = 16;
+
+  private static final double LEAST_GAIN = 0.0002;
+
   private final GroupCosts workload;
   private final Pieces pieces;
   private final long roomBytes;
@@ -46,7 +51,7 @@ final class Packer {
   }
 
   /**
-   * Adds groups to some that are kept, until all that can be is covered.
+   * Adds groups to some that are kept, until all that is worth it is covered.
    *
    * @param again what a shape is worth in a second group, from 0 to 1
    */
@@ -54,7 +59,11 @@ final class Packer {
     List<BitSet> groups = new ArrayList<>(kept);
     while (groups.size() < mostGroups
         && !needs.stream().allMatch(need -> groups.stream().anyMatch(need::isCoveredBy))) {
-      groups.add(pack(groups, again, new BitSet()));
+      BitSet next = pack(groups, again, new BitSet());
+      if (groups.size() >= USUAL_GROUPS && gain(next, groups) < LEAST_GAIN) {
+        break;
+      }
+      groups.add(next);
     }
     // The first groups were packed before it was known what the later ones would cover.
     for (int pass = 0; pass < PASSES; pass++) {
@@ -66,12 +75,20 @@ final class Packer {
     return groups;
   }
 
+  /** The share of all queries that only this group covers. */
+  private double gain(BitSet group, List<BitSet> others) {
+    return value(group, values(others, 0));
+  }
+
+  private double[] values(List<BitSet> others, double again) {
+    return needs.stream()
+        .mapToDouble(
+            need -> need.share() * (others.stream().anyMatch(need::isCoveredBy) ? again : 1))
+        .toArray();
+  }
+
   private BitSet pack(List<BitSet> others, double again, BitSet old) {
-    double[] values =
-        needs.stream()
-            .mapToDouble(
-                need -> need.share() * (others.stream().anyMatch(need::isCoveredBy) ? again : 1))
-            .toArray();
+    double[] values = values(others, again);
     return fill(
         Stream.of(old, grow(new BitSet(), values), grow(peel(values), values))
             .max(Comparator.comparingDouble(held -> value(held, values)))

@@ -163,6 +163,28 @@ class PlacerTest {
   }
 
   @Test
+  void manyGatewaysFormAsManyGroupsAsTheQueriesNeed() {
+    List<String> many = IntStream.range(0, 852).mapToObj(at -> "g" + at).toList();
+    Map<String, String> zones =
+        many.stream().collect(Collectors.toMap(name -> name, name -> "z" + name.hashCode() % 3));
+    NeedCounts traffic = new NeedCounts();
+    IntStream.range(0, PREDICATES).forEach(at -> traffic.add(scope(at), 100, true));
+    Pieces pieces = new Pieces(catalog, -1, Map.of());
+
+    List<Group> best =
+        new GroupSearch(
+                new GroupCosts(traffic, pieces), new GroupAssignment(many, zones), List.of(), 0)
+            .best(List.of(), pieces.bytes(pieces.of(scope(0))));
+
+    assertEquals(PREDICATES, best.size());
+    assertEquals(852, best.stream().flatMap(group -> group.holders().stream()).distinct().count());
+    for (Group group : best) {
+      assertEquals(1.0 / PREDICATES, group.share(), 1e-9);
+      assertEquals(3, group.holders().stream().map(zones::get).distinct().count());
+    }
+  }
+
+  @Test
   void aBusierGroupGetsMoreGateways() {
     rounds(2, 1, 1, 1, 9);
 
