@@ -31,7 +31,7 @@ class PartPlacerTest {
   private static final int SMALL = 1;
 
   /** Store "big" has six shards on nodes 0 to 17, and "small" one on the next three. */
-  private final List<String> nodes = IntStream.range(0, 21).mapToObj(i -> "n" + i).toList();
+  private final List<String> nodes = new ArrayList<>(IntStream.range(0, 21).mapToObj(i -> "n" + i).toList());
 
   private final Map<String, String> zones =
       nodes.stream().collect(Collectors.toMap(node -> node, node -> "z" + nodes.indexOf(node) % 3));
@@ -46,9 +46,9 @@ class PartPlacerTest {
                   new LayoutChange.AddStore(
                       "big",
                       IntStream.range(0, 6)
-                          .mapToObj(i -> nodes.subList(3 * i, 3 * i + 3))
+                          .mapToObj(i -> List.copyOf(nodes.subList(3 * i, 3 * i + 3)))
                           .toList()))
-              .with(new LayoutChange.AddStore("small", List.of(nodes.subList(18, 21)))));
+              .with(new LayoutChange.AddStore("small", List.of(List.copyOf(nodes.subList(18, 21))))));
   private boolean isOneMachine;
   private long now;
   private int changes;
@@ -157,18 +157,20 @@ class PartPlacerTest {
 
   @Test
   void soDoesOneWhoseOwnNodesHaveNoRoomLeft() {
-    requests[BIG] = 10_000;
     bytes[BIG] = LIMIT * 2 / 3;
     bytes[SMALL] = LIMIT / 5;
-    silent.addAll(nodes.subList(0, 12));
-    pass(10);
-    silent.clear();
+    requests[BIG] = 50_000;
+    pass(30);
+    assertEquals(Set.copyOf(nodes), Set.copyOf(only(BIG).serving()));
     requests[BIG] = 100;
+    pass(10);
+
+    List<String> added = List.of("x", "y", "z");
+    nodes.addAll(added);
     requests[SMALL] = 8_000;
     pass(20);
 
-    assertEquals(10, only(SMALL).serving().size());
-    assertTrue(only(SMALL).serving().stream().noneMatch(nodes.subList(18, 21)::contains));
+    assertEquals(Set.copyOf(added), Set.copyOf(only(SMALL).serving()));
   }
 
   @Test
