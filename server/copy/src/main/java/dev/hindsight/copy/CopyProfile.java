@@ -1,7 +1,7 @@
 package dev.hindsight.copy;
 
-import java.util.List;
 import dev.hindsight.catalog.KeyRange;
+import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -16,7 +16,8 @@ import java.util.concurrent.locks.ReentrantLock;
  * @param onPublish hears that it is exact at a further version. It runs under the copy's lock
  * @param loadRelays the gateways that it asks for the files of a load, before the replicas
  */
-record CopyProfile(KeyRange keys, boolean isPart, Lock merging, Runnable onPublish, List<String> loadRelays) {
+record CopyProfile(
+    KeyRange keys, boolean isPart, Lock merging, Runnable onPublish, List<String> loadRelays) {
   static CopyProfile ofGateway(List<String> loadRelays) {
     return new CopyProfile(KeyRange.ALL, false, new ReentrantLock(), () -> {}, loadRelays);
   }

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 
 /** Answers the other gateways, which borrow copies, share builds and tell of loads. */
 final class CopyRequests implements Network.Handler {

@@ -1,7 +1,7 @@
 package dev.hindsight.copy;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNullElse;
+
 import dev.hindsight.copy.CopyLender.Answer;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Time;
@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

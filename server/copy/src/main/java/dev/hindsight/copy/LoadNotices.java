@@ -1,12 +1,5 @@
 package dev.hindsight.copy;
 
-import java.util.function.Function;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Optional;
-import java.util.Map;
-import java.nio.ByteBuffer;
-import dev.hindsight.core.Release;
-import dev.hindsight.core.Decoder;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.PartPlacement;
@@ -14,16 +7,23 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.copy.parts.PartNodes;
 import dev.hindsight.copy.parts.TableRequest;
+import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Time;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.CopyHolders;
 import dev.hindsight.writer.protocol.ShardBatch;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 
 /**
  * Tells gateways and the holders of tables of a bulk load before it commits, and waits a while for

@@ -12,8 +12,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Knows whether a bulk load is passing through any gateway. From level 3, each tells the others
- * while one is. Commits do not show that, since minutes may pass between two.
+ * Knows whether a bulk load is passing through any gateway. From level 3, each tells the top of
+ * the {@link GatewayTree} while one is, and that passes the news down. Commits do not show that, since minutes may pass between two.
  */
 final class RunningLoads {
   static final int NOTICE = 7;
@@ -24,36 +24,52 @@ final class RunningLoads {
   private static final long BELIEVED_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Network network;
-  private final List<String> gateways;
   private final BooleanSupplier loadingHere;
+  private final Audience top;
+  private final Audience children;
 
-  /** When each other gateway that is loading last said so. */
+  /** When each other gateway last said that it knows of a load. */
   private final Map<String, Long> heard = new ConcurrentHashMap<>();
 
-  // The asking thread's own.
-  private boolean told;
-  private long toldNanos;
+  /** Some gateways, and what they were last told. For the asking thread. */
+  private final class Audience {
+    private final List<String> gateways;
+    private boolean told;
+    private long toldNanos;
+
+    Audience(List<String> gateways) {
+      this.gateways = gateways;
+    }
+
+    void keepInformed(boolean loading, long nanos) {
+      boolean isDue = loading ? !told || nanos - toldNanos >= REPEAT_NANOS : told;
+      if (isDue && network.level() >= Release.THIRD_LEVEL) {
+        byte[] notice = new Encoder().number(NOTICE).string(network.self()).bool(loading).toBytes();
+        gateways.stream()
+            .filter(name -> !name.equals(network.self()))
+            .forEach(name -> network.tell(name, Service.COPY, notice));
+        told = loading;
+        toldNanos = nanos;
+      }
+    }
+  }
 
   RunningLoads(Network network, List<String> gateways, BooleanSupplier loadingHere) {
     this.network = network;
-    this.gateways = gateways;
     this.loadingHere = loadingHere;
+    GatewayTree tree = new GatewayTree(gateways);
+    top = new Audience(tree.top());
+    children = new Audience(tree.childrenOf(network.self()));
   }
 
   /** One thread asks several times a second, which also keeps the other gateways informed. */
   boolean anyAt(long nanos) {
     boolean here = loadingHere.getAsBoolean();
-    boolean isDue = here ? !told || nanos - toldNanos >= REPEAT_NANOS : told;
-    if (isDue && network.level() >= Release.THIRD_LEVEL) {
-      byte[] notice = new Encoder().number(NOTICE).string(network.self()).bool(here).toBytes();
-      gateways.stream()
-          .filter(name -> !name.equals(network.self()))
-          .forEach(name -> network.tell(name, Service.COPY, notice));
-      told = here;
-      toldNanos = nanos;
-    }
+    top.keepInformed(here, nanos);
     heard.values().removeIf(then -> nanos - then > BELIEVED_NANOS);
-    return here || !heard.isEmpty();
+    boolean any = here || !heard.isEmpty();
+    children.keepInformed(any, nanos);
+    return any;
   }
 
   /** Takes the rest of a notice. For any thread. */

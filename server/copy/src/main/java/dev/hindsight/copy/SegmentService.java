@@ -7,26 +7,16 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Time;
 import dev.hindsight.replica.HeldSegments;
-import dev.hindsight.storage.LentSegments;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.protocol.SegmentFile;
-import dev.hindsight.writer.protocol.ShardBatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Lends a replica's segments to gateways, which read the parts that they want. */
 public final class SegmentService implements AutoCloseable {

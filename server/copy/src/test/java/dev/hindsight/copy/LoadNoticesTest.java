@@ -1,25 +1,25 @@
 package dev.hindsight.copy;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
-import java.util.Map;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.ArrayList;
-import dev.hindsight.wire.Service;
-import dev.hindsight.core.Release;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Release;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
+import dev.hindsight.wire.Service;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoadNoticesTest {
@@ -97,7 +97,8 @@ class LoadNoticesTest {
   @Test
   void noGatewayLendsFilesToMoreThanAFew() {
     for (int count : new int[] {GatewayTree.TOP, 37, 240, 1000, 3000}) {
-      GatewayTree tree = new GatewayTree(IntStream.range(0, count).mapToObj(at -> "g" + at).toList());
+      GatewayTree tree =
+          new GatewayTree(IntStream.range(0, count).mapToObj(at -> "g" + at).toList());
       Map<List<String>, Long> byParent =
           tree.gateways().stream()
               .map(name -> tree.ancestorsOf(name).stream().limit(1).toList())

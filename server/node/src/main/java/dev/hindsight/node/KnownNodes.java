@@ -1,10 +1,10 @@
 package dev.hindsight.node;
 
-import dev.hindsight.gateway.routes.SpotCheck;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.gateway.routes.ReplicaCensus;
+import dev.hindsight.gateway.routes.SpotCheck;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.member.Member;
 import dev.hindsight.node.config.ClusterConfig;
@@ -27,12 +27,28 @@ import java.util.concurrent.CompletableFuture;
  * be older than the last change. Where there are relays, they ask the other nodes for it.
  */
 record KnownNodes(
-    ClusterConfig config, String self, List<String> relays, Network network, LedgerClient ledger, SpotCheck spotCheck)
+    ClusterConfig config,
+    String self,
+    List<String> relays,
+    Network network,
+    LedgerClient ledger,
+    SpotCheck spotCheck)
     implements NodeDirectory {
   private static final long TIMEOUT_MILLIS = 1000;
 
-  KnownNodes(ClusterConfig config, String self, List<String> relays, Network network, LedgerClient ledger) {
-    this(config, self, relays, network, ledger, new SpotCheck(network, config.nodesWith(Role.GATEWAY).size()));
+  KnownNodes(
+      ClusterConfig config,
+      String self,
+      List<String> relays,
+      Network network,
+      LedgerClient ledger) {
+    this(
+        config,
+        self,
+        relays,
+        network,
+        ledger,
+        new SpotCheck(network, config.nodesWith(Role.GATEWAY).size()));
   }
 
   @Override

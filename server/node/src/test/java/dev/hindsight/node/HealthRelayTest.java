@@ -1,6 +1,5 @@
 package dev.hindsight.node;
 
-import dev.hindsight.gateway.routes.SpotCheck;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +9,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.gateway.routes.NodeDirectory;
 import dev.hindsight.gateway.routes.ReplicaCensus;
+import dev.hindsight.gateway.routes.SpotCheck;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.wire.LocalNetworks;
@@ -114,7 +114,8 @@ final class HealthRelayTest {
 
       assertEquals(
           relayReaches == gatewayReaches ? Optional.of(told) : Optional.empty(),
-          new SpotCheck(gateway, 1).check(LAYOUT, CompletableFuture.completedFuture(Optional.of(told)))
+          new SpotCheck(gateway, 1)
+              .check(LAYOUT, CompletableFuture.completedFuture(Optional.of(told)))
               .join());
     }
   }
@@ -139,7 +140,8 @@ final class HealthRelayTest {
 
       assertEquals(
           Optional.empty(),
-          new SpotCheck(gateway, 1).check(layout, CompletableFuture.completedFuture(Optional.of(told)))
+          new SpotCheck(gateway, 1)
+              .check(layout, CompletableFuture.completedFuture(Optional.of(told)))
               .join());
     }
   }

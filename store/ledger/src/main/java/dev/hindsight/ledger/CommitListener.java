@@ -1,10 +1,10 @@
 package dev.hindsight.ledger;
 
-import java.util.List;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.LayoutChange;
+import java.util.List;
 
 /**
  * Hears every change in order, before any snapshot shows its version. Calls come one at a time,

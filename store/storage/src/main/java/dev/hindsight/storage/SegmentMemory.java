@@ -95,7 +95,8 @@ final class SegmentMemory {
     return openPaged(path, checksum, PASSING_PAGES);
   }
 
-  private static SegmentBytes openPaged(Path path, int checksum, PageCache cache) throws IOException {
+  private static SegmentBytes openPaged(Path path, int checksum, PageCache cache)
+      throws IOException {
     RandomFile source = RandomFile.toRead(path);
     try {
       return new PagedFile(new CheckedPages(path, source, checksum), cache);

@@ -284,7 +284,8 @@ final class PartPlacer {
   }
 
   /** One at a time, each to the part whose holders have the most to do. */
-  private void addHoldersForLoad(List<Draft> wanted, List<String> anyNodes, PartNodes nodes, NodeRoom room) {
+  private void addHoldersForLoad(
+      List<Draft> wanted, List<String> anyNodes, PartNodes nodes, NodeRoom room) {
     Queue<Draft> busiest =
         new PriorityQueue<>(
             Comparator.comparingDouble(draft -> -draft.load.cores() / draft.holders.size()));

@@ -1,6 +1,5 @@
 package dev.hindsight.copy.parts;
 
-import dev.hindsight.catalog.Shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -9,6 +8,7 @@ import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.catalog.PartPlacement;
+import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.StorePart;
 import dev.hindsight.copy.PartCopy;
 import dev.hindsight.core.Decoder;

@@ -1,6 +1,5 @@
 package dev.hindsight.copy.placement;
 
-import java.util.function.ToLongFunction;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,7 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -88,7 +87,8 @@ final class GroupAssignment {
           List<String> own = holders.get(group);
           if (own.size() < Math.min(round, seats[group])) {
             Map<String, Long> ownByZone = byZone(own);
-            ToLongFunction<String> neighbours = gateway -> ownByZone.getOrDefault(zone(gateway), 0L);
+            ToLongFunction<String> neighbours =
+                gateway -> ownByZone.getOrDefault(zone(gateway), 0L);
             (keeping ? incumbents.get(group).stream().filter(free::contains) : free.stream())
                 .filter(gateway -> !spreading || neighbours.applyAsLong(gateway) == 0)
                 .min(

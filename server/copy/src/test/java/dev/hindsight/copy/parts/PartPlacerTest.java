@@ -1,5 +1,11 @@
 package dev.hindsight.copy.parts;
 
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.catalog.CommitRecord;
+import dev.hindsight.catalog.Namespaces;
+import dev.hindsight.catalog.Degrees;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.core.Term;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -31,7 +37,8 @@ class PartPlacerTest {
   private static final int SMALL = 1;
 
   /** Store "big" has six shards on nodes 0 to 17, and "small" one on the next three. */
-  private final List<String> nodes = new ArrayList<>(IntStream.range(0, 21).mapToObj(i -> "n" + i).toList());
+  private final List<String> nodes =
+      new ArrayList<>(IntStream.range(0, 21).mapToObj(i -> "n" + i).toList());
 
   private final Map<String, String> zones =
       nodes.stream().collect(Collectors.toMap(node -> node, node -> "z" + nodes.indexOf(node) % 3));
@@ -48,7 +55,8 @@ class PartPlacerTest {
                       IntStream.range(0, 6)
                           .mapToObj(i -> List.copyOf(nodes.subList(3 * i, 3 * i + 3)))
                           .toList()))
-              .with(new LayoutChange.AddStore("small", List.of(List.copyOf(nodes.subList(18, 21))))));
+              .with(
+                  new LayoutChange.AddStore("small", List.of(List.copyOf(nodes.subList(18, 21))))));
   private boolean isOneMachine;
   private long now;
   private int changes;
@@ -159,6 +167,12 @@ class PartPlacerTest {
   void soDoesOneWhoseOwnNodesHaveNoRoomLeft() {
     bytes[BIG] = LIMIT * 2 / 3;
     bytes[SMALL] = LIMIT / 5;
+    Counts counts = new Counts(bytes[SMALL] / 3, Degrees.NONE, Degrees.NONE);
+    Namespaces some = Namespaces.of(7);
+    var loaded = new CommitRecord.Effect(SMALL, Term.iri("urn:p"), some, some, 0, counts, null);
+    catalog =
+        catalog.apply(
+            new CommitRecord(new WriteId(0, 0, 0), new int[] {6}, List.of(), List.of(loaded), 0));
     requests[BIG] = 50_000;
     pass(30);
     assertEquals(Set.copyOf(nodes), Set.copyOf(only(BIG).serving()));

@@ -46,7 +46,9 @@ public final class SpotCheck {
             .map(shards -> shards.get(Math.floorMod(network.self().hashCode(), shards.size())))
             .toList();
     Findings known = last;
-    if (known == null || Time.nanos() - known.nanos >= keptNanos || !known.samples.equals(samples)) {
+    if (known == null
+        || Time.nanos() - known.nanos >= keptNanos
+        || !known.samples.equals(samples)) {
       return checkAfresh(samples, told);
     }
     return told.thenCompose(

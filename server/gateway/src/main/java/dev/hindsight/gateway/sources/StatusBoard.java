@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.sources;
 
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

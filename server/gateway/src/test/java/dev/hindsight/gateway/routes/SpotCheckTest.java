@@ -40,7 +40,10 @@ class SpotCheckTest implements Network {
   }
 
   private static boolean believes(SpotCheck check, ReplicaCensus told) {
-    return check.check(LAYOUT, CompletableFuture.completedFuture(Optional.of(told))).join().isPresent();
+    return check
+        .check(LAYOUT, CompletableFuture.completedFuture(Optional.of(told)))
+        .join()
+        .isPresent();
   }
 
   /** A balancer checks each gateway every second. */

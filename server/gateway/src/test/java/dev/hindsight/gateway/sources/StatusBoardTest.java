@@ -45,7 +45,8 @@ class StatusBoardTest {
     List<String> names = IntStream.range(0, count).mapToObj(at -> "g" + at).toList();
     names.forEach(
         name -> boards.put(name, new StatusBoard(networkOf(name), names, folder.resolve(name))));
-    Source source = new Source("a", new SourceOrder(null,null,null,null,null,null), 1, "g7", 0);
+    Source source =
+        new Source("a", new SourceOrder(null, null, null, null, null, null), 1, "g7", 0);
     requireNonNull(boards.get("g7")).change(source, status -> status.failed("no", 0));
 
     for (int round = 0; round < rounds; round++) {
