@@ -10,7 +10,7 @@
 | A copy spreading through one group of 852: connections; requests to the busiest holder | 302,000; 322,000 | 8,500; 5,700 | `SpreadingTest` |
 | The same in a group of 196 | 25,300; 59,300 | 2,500; 4,400 | |
 | A bulk load: how often each of a shard's three replicas sends it | 284 | 11, and a gateway up to 6 | `LoadRelayTest` |
-| The gateways that a loading gateway calls every 0.4 s | 851 | 38 | `LoadNoticesTest` |
+| The gateways that a loading gateway calls every 0.4 s, and every 2 s to say that it is loading | 851 | 38 | `LoadNoticesTest`, `RunningLoadsTest` |
 | Probes of replicas a second, if one balancer checks each gateway once a second | 61,000 | 7,700 | `SpotCheckTest` |
 | The holders of tables that are pushed a commit, with 30 parts | All | Those of its part | `FeedServiceTest` |
 

@@ -1,20 +1,5 @@
 package dev.hindsight.copy;
 
-import java.util.function.Supplier;
-import java.util.function.LongFunction;
-import java.util.function.Function;
-import java.util.ArrayDeque;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import dev.hindsight.writer.protocol.SegmentFile;
-import dev.hindsight.wire.Fiber;
-import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.Release;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -23,13 +8,19 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.compact.Part;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.LentSegments;
 import dev.hindsight.storage.RemoteSegments;
+import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.ShardBatch;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +30,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The segments that are lent for one build or load. For any thread; methods block. */
 final class BorrowedSegments implements AutoCloseable {
@@ -139,7 +133,8 @@ final class BorrowedSegments implements AutoCloseable {
         byte[] offer;
         do {
           checkCancelled.run();
-          offer = Fiber.await(network.call(relay, Service.LOAD_RELAY, request, RELAY_ANSWER_MILLIS));
+          offer =
+              Fiber.await(network.call(relay, Service.LOAD_RELAY, request, RELAY_ANSWER_MILLIS));
         } while (offer.length == 0);
         return use.apply(
             begin(new RetryingCalls(network, relay, Service.LOAD_RELAY, checkCancelled), offer));

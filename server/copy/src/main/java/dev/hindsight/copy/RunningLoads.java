@@ -12,8 +12,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * Knows whether a bulk load is passing through any gateway. From level 3, each tells the top of
- * the {@link GatewayTree} while one is, and that passes the news down. Commits do not show that, since minutes may pass between two.
+ * Knows whether a bulk load is passing through any gateway. From level 3, each tells the top of the
+ * {@link GatewayTree} while one is, and that passes the news down. Commits do not show that, since
+ * minutes may pass between two.
  */
 final class RunningLoads {
   static final int NOTICE = 7;

@@ -1,6 +1,5 @@
 package dev.hindsight.copy;
 
-import java.util.ArrayList;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.copy.HeldCopies.Kept;
@@ -12,6 +11,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.CopyHolders;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BooleanSupplier;
@@ -63,7 +63,14 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     }
     maintenance =
         new CopyMaintenance(
-            network, ledger, settings, CopyProfile.ofGateway(relays), placement, folder, held, threads);
+            network,
+            ledger,
+            settings,
+            CopyProfile.ofGateway(relays),
+            placement,
+            folder,
+            held,
+            threads);
     this.gateways = gateways;
     notices = new LoadNotices(network, gateways, settings);
     relay = new LoadRelay(network, ledger, notices, ancestors, folder);

@@ -6,11 +6,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Release;
+import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class RunningLoadsTest {
@@ -54,6 +57,36 @@ class RunningLoadsTest {
     isLoading = false;
     assertFalse(loading.anyAt(nanos));
     assertFalse(idle.anyAt(nanos));
+  }
+
+  @Test
+  void aThousandGatewaysKnowOfALoadThoughNoneTellsMany() {
+    List<String> names = IntStream.range(0, 1000).mapToObj(Integer::toString).toList();
+    List<RunningLoads> all = new ArrayList<>();
+    int[] told = new int[names.size()];
+    for (String name : names) {
+      Network network =
+          new ForwardingNetwork(network(name)) {
+            @Override
+            public CompletableFuture<byte[]> call(
+                String to, Service service, byte[] request, long time) {
+              told[Integer.parseInt(name)]++;
+              Decoder notice = new Decoder(request);
+              assertEquals(RunningLoads.NOTICE, notice.natural());
+              all.get(Integer.parseInt(to)).hear(notice, nanos);
+              return new CompletableFuture<>();
+            }
+          };
+      all.add(new RunningLoads(network, names, () -> isLoading && name.equals("40")));
+    }
+
+    all.forEach(each -> each.anyAt(nanos));
+    assertTrue(all.stream().allMatch(each -> each.anyAt(nanos)));
+    assertTrue(IntStream.of(told).allMatch(each -> each <= GatewayTree.TOP + GatewayTree.CHILDREN));
+
+    isLoading = false;
+    all.forEach(each -> each.anyAt(nanos));
+    assertTrue(all.stream().noneMatch(each -> each.anyAt(nanos)));
   }
 
   @Test

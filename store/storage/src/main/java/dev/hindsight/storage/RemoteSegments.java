@@ -1,15 +1,5 @@
 package dev.hindsight.storage;
 
-import java.util.zip.CheckedOutputStream;
-import java.util.zip.CRC32C;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import java.io.OutputStream;
-import java.io.IOException;
 import static dev.hindsight.storage.PageCache.NO_TICKET;
 import static dev.hindsight.storage.PageCache.PAGE_BITS;
 import static dev.hindsight.storage.PageCache.PAGE_BYTES;
@@ -20,16 +10,26 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**

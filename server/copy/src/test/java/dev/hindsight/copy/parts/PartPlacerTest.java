@@ -1,23 +1,23 @@
 package dev.hindsight.copy.parts;
 
-import dev.hindsight.catalog.WriteId;
-import dev.hindsight.catalog.CommitRecord;
-import dev.hindsight.catalog.Namespaces;
-import dev.hindsight.catalog.Degrees;
-import dev.hindsight.catalog.Counts;
-import dev.hindsight.core.Term;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.Confinement;
+import dev.hindsight.catalog.Counts;
+import dev.hindsight.catalog.Degrees;
 import dev.hindsight.catalog.KeyRange;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.catalog.Namespaces;
 import dev.hindsight.catalog.PartPlacement;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.StorePart;
+import dev.hindsight.catalog.WriteId;
+import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
