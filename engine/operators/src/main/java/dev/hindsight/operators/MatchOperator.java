@@ -39,11 +39,8 @@ final class MatchOperator implements Operator {
   private static final int[] NONE_DEAD = {};
   private static final int GUESSED_FROM = 16;
 
-  /** The ids of constants that outlast a run, by place, and 0 for the others. */
-  private record KnownIds(ShardView.SortedTerms of, int[] ids) {}
-
   private final Plan.Match plan;
-  private final List<Operand> operands;
+  private final PatternConstants constants;
   private final int[] slots = {NO_SLOT, NO_SLOT, NO_SLOT, NO_SLOT};
   private final boolean repeatsVariable;
   private final boolean byObject;
@@ -51,9 +48,6 @@ final class MatchOperator implements Operator {
 
   private List<Evaluation> objectTests = List.of();
   private @Nullable TextConditions textConditions;
-
-  /** All runs share it, and a lost update does no harm. */
-  private @Nullable KnownIds known;
 
   /**
    * Prepares a pattern.
@@ -64,7 +58,8 @@ final class MatchOperator implements Operator {
     this.byObject = byObject;
     this.plan = plan;
     named = plan.graph() != null;
-    operands = plan.places();
+    List<Operand> operands = plan.places();
+    constants = new PatternConstants(operands);
     for (int place = 0; place < operands.size(); place++) {
       if (operands.get(place) instanceof Operand.Variable(int slot)) {
         slots[place] = slot;
@@ -368,27 +363,7 @@ final class MatchOperator implements Operator {
   }
 
   /** The ids of the pattern's constants and parameters, by place. */
-  @SuppressWarnings("ReferenceEquality") // Only the very same object promises the same ids.
   int[] constants(ShardRun run) {
-    ShardView.SortedTerms sorted = run.view().sortedTerms();
-    KnownIds earlier = known;
-    boolean holds = earlier != null && earlier.of == sorted;
-    int[] ids = earlier != null && holds ? earlier.ids.clone() : new int[PLACES];
-    int[] lasting = holds ? null : new int[PLACES];
-    for (int place = 0; place < operands.size(); place++) {
-      if (slots[place] == NO_SLOT && ids[place] == 0) {
-        Operand operand = operands.get(place);
-        ids[place] = run.constant(operand);
-        if (lasting != null
-            && operand instanceof Operand.Constant
-            && ids[place] <= sorted.count()) {
-          lasting[place] = Math.max(0, ids[place]);
-        }
-      }
-    }
-    if (lasting != null) {
-      known = new KnownIds(sorted, lasting);
-    }
-    return ids;
+    return constants.in(run);
   }
 }

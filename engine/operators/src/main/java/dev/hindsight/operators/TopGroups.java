@@ -68,8 +68,12 @@ record TopGroups(int aggregate, boolean descending, long needed) {
       run.spend(1);
     }
     double least = last - SLACK * Math.abs(last);
-    return IntStream.range(0, groups)
-        .filter(group -> !(sign * results.estimate(group) < least))
-        .toArray();
+    IntStream.Builder contenders = IntStream.builder();
+    for (int group = 0; group < groups; group++) {
+      if (!(sign * results.estimate(group) < least)) {
+        contenders.add(group);
+      }
+    }
+    return contenders.build().toArray();
   }
 }

@@ -22,6 +22,9 @@ final class QueryTemplate {
   /** For each parameter its hole, or -1 if it comes from the rest of the text. */
   private final int[] holeOfParameter;
 
+  /** For each call, the holes that it reads. */
+  private final int[][] holesOfCall;
+
   QueryTemplate(Translation translation, Map<Term, Integer> holeOfMarker) {
     marked = translation.query();
     calls = translation.calls();
@@ -30,6 +33,14 @@ final class QueryTemplate {
         Stream.of(marked.parameters())
             .mapToInt(term -> holeOfMarker.getOrDefault(term, -1))
             .toArray();
+    holesOfCall = calls.stream().map(call -> holesOf(call, holeOfMarker)).toArray(int[][]::new);
+  }
+
+  private static int[] holesOf(KnownCall call, Map<Term, Integer> holeOfMarker) {
+    return call.arguments().stream()
+        .mapToInt(it -> it == null ? -1 : holeOfMarker.getOrDefault(it.term(), -1))
+        .filter(hole -> hole >= 0)
+        .toArray();
   }
 
   /**
@@ -60,6 +71,11 @@ final class QueryTemplate {
    * SERVICE into a path search.
    */
   @Nullable ParsedQuery fill(Term[] terms) {
+    return fill(terms, (Term[]) null);
+  }
+
+  /** The same, but a call is not checked again for terms that it has passed with. */
+  @Nullable ParsedQuery fill(Term[] terms, Term @Nullable [] passed) {
     Term[] parameters = marked.parameters().clone();
     for (int i = 0; i < parameters.length; i++) {
       if (holeOfParameter[i] >= 0) {
@@ -71,8 +87,10 @@ final class QueryTemplate {
         return null;
       }
     }
-    for (KnownCall call : calls) {
-      call.replacing(term -> fill(term, terms)).check();
+    for (int call = 0; call < holesOfCall.length; call++) {
+      if (passed == null || differ(terms, passed, holesOfCall[call])) {
+        calls.get(call).replacing(term -> fill(term, terms)).check();
+      }
     }
     if (marked.form() == ParsedQuery.Form.SELECT) {
       return new ParsedQuery(
@@ -99,6 +117,15 @@ final class QueryTemplate {
         List.copyOf(template),
         described.isEmpty() ? List.of() : described.stream().distinct().toList(),
         marked.dataset());
+  }
+
+  private static boolean differ(Term[] one, Term[] other, int[] holes) {
+    for (int hole : holes) {
+      if (!one[hole].equals(other[hole])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private Place fill(Place place, Term[] terms) {

@@ -1,5 +1,7 @@
 package dev.hindsight.sparql;
 
+import java.util.stream.Stream;
+import java.util.Objects;
 import dev.hindsight.core.Term;
 import dev.hindsight.functions.EqualValues;
 import dev.hindsight.sparql.Lexer.Token;
@@ -24,13 +26,21 @@ final class Wording {
    * An open hole, with all that the choice of a stencil asks of its constant.
    *
    * @param after how much of the fixed text comes before it
+   * @param example how the text that it was learned from wrote the constant
    */
-  private record Gap(int after, int hole, Token token, int firstEqual, boolean equalsOnlyItself) {}
+  private record Gap(
+      int after, int hole, Token token, int firstEqual, boolean equalsOnlyItself, String example) {}
 
   private final String base;
   private final String fixed;
   private final Gap[] gaps;
-  private final int holes;
+
+  /**
+   * The examples' terms, by hole. Many holes always hold the same class or tag, which then needs no
+   * new term, hash or check.
+   */
+  private final Term[] examples;
+
   private final Map<String, String> prefixes;
   private final QueryTemplate template;
 
@@ -38,13 +48,13 @@ final class Wording {
       String base,
       String fixed,
       Gap[] gaps,
-      int holes,
+      Term[] examples,
       Map<String, String> prefixes,
       QueryTemplate template) {
     this.base = base;
     this.fixed = fixed;
     this.gaps = gaps;
-    this.holes = holes;
+    this.examples = examples;
     this.prefixes = prefixes;
     this.template = template;
   }
@@ -62,7 +72,7 @@ final class Wording {
       int[] firstEqual,
       QueryTemplate template) {
     String text = skeleton.text();
-    if (text.length() + base.length() > MAX_CHARACTERS) {
+    if (text.length() + base.length() + bytesOf(terms) > MAX_CHARACTERS) {
       return null;
     }
     StringBuilder fixed = new StringBuilder(text.length());
@@ -82,17 +92,22 @@ final class Wording {
                 index,
                 hole.token(),
                 firstEqual[index],
-                EqualValues.equalsOnlyItself(terms[index])));
+                EqualValues.equalsOnlyItself(terms[index]),
+                text.substring(hole.start(), hole.end())));
       }
     }
     fixed.append(text, copied, text.length());
     return new Wording(
-        base, fixed.toString(), gaps.toArray(Gap[]::new), terms.length, prefixes, template);
+        base, fixed.toString(), gaps.toArray(Gap[]::new), terms, prefixes, template);
+  }
+
+  private static long bytesOf(Term[] terms) {
+    return Stream.of(terms).filter(Objects::nonNull).mapToLong(term -> term.bytes().length).sum();
   }
 
   /** With its stencil, which it may be the last to keep. */
   int weightBytes() {
-    return 2048 + 16 * (fixed.length() + base.length());
+    return 2048 + 16 * (fixed.length() + base.length()) + 4 * (int) bytesOf(examples);
   }
 
   /** Null if the text has another wording. */
@@ -101,7 +116,7 @@ final class Wording {
       return null;
     }
     Lexer lexer = new Lexer(text);
-    Term[] terms = new Term[holes];
+    Term[] terms = new Term[examples.length];
     LongConsumer meter = ParseMeter.current();
     int matched = 0;
     for (Gap gap : gaps) {
@@ -111,13 +126,19 @@ final class Wording {
         return null;
       }
       matched = gap.after;
-      Term term = lexer.term(gap.token, lexer.start(), lexer.end(), prefixes);
+      boolean isExample =
+          lexer.end() - lexer.start() == gap.example.length()
+              && text.startsWith(gap.example, lexer.start());
+      Term term =
+          isExample
+              ? examples[gap.hole]
+              : lexer.term(gap.token, lexer.start(), lexer.end(), prefixes);
       if (term == null) {
         return null;
       }
       meter.accept(term.bytes().length);
       terms[gap.hole] = term;
-      if (EqualValues.equalsOnlyItself(term) != gap.equalsOnlyItself
+      if ((!isExample && EqualValues.equalsOnlyItself(term) != gap.equalsOnlyItself)
           || firstEqual(term, terms) != gap.firstEqual) {
         return null;
       }
@@ -125,7 +146,7 @@ final class Wording {
     int rest = fixed.length() - matched;
     return text.length() - lexer.end() == rest
             && text.regionMatches(lexer.end(), fixed, matched, rest)
-        ? template.fill(terms)
+        ? template.fill(terms, examples)
         : null;
   }
 

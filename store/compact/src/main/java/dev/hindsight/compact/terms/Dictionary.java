@@ -252,7 +252,10 @@ public final class Dictionary {
 
     /** See {@link dev.hindsight.core.Terms#spell}. */
     public int spell(int id, TermSpelling spelling, byte[] into, int at) {
-      return id <= base.count ? base.spell(id - 1, spelling, into, at) : -1;
+      if (id <= base.count) {
+        return base.spell(id - 1, spelling, into, at);
+      }
+      return id < FIRST_ADDED ? known.spell(id, spelling, into, at) : -1;
     }
 
     /** Reads what reading some terms will, so that the misses overlap, and returns a sum of it. */

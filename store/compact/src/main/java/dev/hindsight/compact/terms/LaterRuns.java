@@ -1,5 +1,6 @@
 package dev.hindsight.compact.terms;
 
+import dev.hindsight.core.TermSpelling;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
@@ -95,9 +96,18 @@ final class LaterRuns {
     return 0;
   }
 
-  void read(int id, Slice into) {
+  private int runOf(int id) {
     int found = Arrays.binarySearch(firstIds, id);
-    int run = found >= 0 ? found : ~found - 1;
+    return found >= 0 ? found : ~found - 1;
+  }
+
+  void read(int id, Slice into) {
+    int run = runOf(id);
     runs[run].read(id - firstIds[run], into);
+  }
+
+  int spell(int id, TermSpelling spelling, byte[] into, int at) {
+    int run = runOf(id);
+    return runs[run].spell(id - firstIds[run], spelling, into, at);
   }
 }
