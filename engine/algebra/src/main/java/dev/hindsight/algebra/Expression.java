@@ -7,14 +7,27 @@ import java.util.stream.Stream;
 /** A SPARQL expression. */
 public sealed interface Expression permits Operand, Expression.Call, Expression.Exists {
   default boolean hasExists() {
-    return this instanceof Exists
-        || (this instanceof Call call && call.arguments.stream().anyMatch(Expression::hasExists));
+    if (this instanceof Call call) {
+      for (Expression argument : call.arguments) {
+        if (argument.hasExists()) {
+          return true;
+        }
+      }
+    }
+    return this instanceof Exists;
   }
 
   /** Whether equal rows give equal values throughout one query. It does not look into EXISTS. */
   default boolean isDeterministic() {
-    return !(this instanceof Call call)
-        || (!call.draws() && call.arguments.stream().allMatch(Expression::isDeterministic));
+    if (!(this instanceof Call call)) {
+      return true;
+    }
+    for (Expression argument : call.arguments) {
+      if (!argument.isDeterministic()) {
+        return false;
+      }
+    }
+    return !call.draws();
   }
 
   /** Whether it has one value in all rows of a query. */

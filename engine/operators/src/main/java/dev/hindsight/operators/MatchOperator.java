@@ -230,10 +230,13 @@ final class MatchOperator implements Operator {
 
   /** Lets its scans pass over the objects that the filters which follow it would drop. */
   MatchOperator skipping(List<Plan> following) {
-    filteredBy(following.stream().takeWhile(Plan.Filter.class::isInstance).toList());
+    if (following.isEmpty() || !(following.getFirst() instanceof Plan.Filter)) {
+      return this;
+    }
+    List<Plan> filters = following.stream().takeWhile(Plan.Filter.class::isInstance).toList();
+    filteredBy(filters);
     objectTests =
-        following.stream()
-            .takeWhile(Plan.Filter.class::isInstance)
+        filters.stream()
             .map(filter -> ((Plan.Filter) filter).condition())
             .filter(
                 test -> test.slots().allMatch(slot -> slot == slots[2]) && test.isDeterministic())

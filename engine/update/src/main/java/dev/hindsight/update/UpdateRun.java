@@ -155,8 +155,11 @@ final class UpdateRun {
    * it is left for the commit to refuse.
    */
   private List<Quad> located(Collection<Quad> quads, boolean onlyRemoves) {
-    Map<Term, Set<List<Term>>> anywhere = new LinkedHashMap<>();
     List<Quad> found = new ArrayList<>();
+    if (quads.isEmpty()) {
+      return found;
+    }
+    Map<Term, Set<List<Term>>> anywhere = new LinkedHashMap<>();
     for (Quad quad : quads) {
       if (Template.NO_GRAPH.equals(quad.graph())) {
         anywhere

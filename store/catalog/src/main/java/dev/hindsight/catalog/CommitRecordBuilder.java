@@ -200,9 +200,14 @@ public final class CommitRecordBuilder {
                     draft.tripleChange,
                     draft.loaded,
                     draft.keys == null ? null : List.copyOf(draft.keys))));
+    int[] ids = new int[shards.cardinality()];
+    for (int at = 0, shard = -1; at < ids.length; at++) {
+      shard = shards.nextSetBit(shard + 1);
+      ids[at] = shard;
+    }
     return new CommitRecord(
         id,
-        shards.stream().toArray(),
+        ids,
         List.copyOf(graphs),
         List.copyOf(operations),
         List.copyOf(effects),

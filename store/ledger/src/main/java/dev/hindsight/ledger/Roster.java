@@ -53,11 +53,12 @@ public record Roster(Map<Integer, List<String>> keepers) {
 
   /** The highest index that at least half of the stores hold. */
   public long settled(ToLongFunction<String> reached) {
-    long[] held =
-        keepers.values().stream()
-            .mapToLong(own -> reachedByMajority(own, reached))
-            .sorted()
-            .toArray();
+    long[] held = new long[keepers.size()];
+    int store = 0;
+    for (List<String> own : keepers.values()) {
+      held[store++] = reachedByMajority(own, reached);
+    }
+    Arrays.sort(held);
     return held.length == 0 ? Long.MAX_VALUE : held[held.length - sufficient()];
   }
 

@@ -98,10 +98,15 @@ final class SplitWrite {
       record.step(write.step());
     }
     repair(stores.repair());
-    storesIn(stores.emptied() | stores.repair().tidied()).forEach(record::tidy);
+    long tidied = stores.emptied() | stores.repair().tidied();
+    if (tidied != 0) {
+      storesIn(tidied).forEach(record::tidy);
+    }
     Set<Term> cleared = new LinkedHashSet<>(write.clearedGraphs());
     long clearedStores = 0;
-    boolean listed = cleared.stream().mapToLong(Catalog::bytes).sum() <= LoadContents.LISTED_BYTES;
+    boolean listed =
+        cleared.isEmpty()
+            || cleared.stream().mapToLong(Catalog::bytes).sum() <= LoadContents.LISTED_BYTES;
     for (Term graph : cleared) {
       int store = relyOn(graph, homes.forRemoval(graph));
       if (catalog.home(graph) == Homes.NONE && mayHaveFreedNames()) {
@@ -349,6 +354,9 @@ final class SplitWrite {
 
   /** Graphs from which nothing is removed because they have no home. The ledger checks that. */
   List<Term> homeless(CopyHolders holders) {
+    if (homeless.isEmpty()) {
+      return List.of();
+    }
     return homeless.stream().map(new Concealment(catalog, confined(holders))::ofHomeless).toList();
   }
 
@@ -407,11 +415,16 @@ final class SplitWrite {
 
   /** Whether these batches are the whole write, so that it needs no staging. */
   boolean fitsInRecord(List<ShardBatch> carried) {
+    long bytes = 0;
+    for (ShardBatch part : carried) {
+      if (part.batch().hasFiles()) {
+        return false;
+      }
+      bytes += part.batch().change().length;
+    }
     return !carried.isEmpty()
         && carried.size() == drafts.size()
-        && carried.stream().noneMatch(part -> part.batch().hasFiles())
-        && carried.stream().mapToLong(part -> part.batch().change().length).sum() * carried.size()
-            <= MOST_UNSTAGED_BYTES;
+        && bytes * carried.size() <= MOST_UNSTAGED_BYTES;
   }
 
   /** The mask of the stores that the write touches. */

@@ -116,13 +116,14 @@ final class BlockDraft {
     return switch (operation) {
       case Operation.Test(var condition) -> !condition.isDeterministic();
       case Operation.Assign(_, var value) -> !value.isDeterministic();
-      case Operation.Subquery _, Operation.Minus _ -> false;
+      case Pattern _, Operation.Subquery _, Operation.Minus _ -> false;
       default -> operation.blocks().stream().anyMatch(Block::draws);
     };
   }
 
   private static boolean isRepeatable(Operation operation) {
     return switch (operation) {
+      case Pattern _ -> true;
       case Operation.Service _ -> false;
       case Operation.Subquery subquery
           when subquery.modifiers().stream().anyMatch(Volatility::chooses) ->

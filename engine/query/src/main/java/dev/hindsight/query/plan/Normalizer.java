@@ -133,6 +133,9 @@ final class Normalizer {
    * last, as they were written, so that all that is known can go along as keys.
    */
   private List<Algebra> bindersFirst(List<Algebra> inputs) {
+    if (inputs.stream().allMatch(Algebra.Triple.class::isInstance)) {
+      return inputs;
+    }
     List<Algebra> waiting = new ArrayList<>(inputs);
     waiting.sort(Comparator.comparing(Normalizer::lastRemoteQuery));
     List<Algebra> ordered = new ArrayList<>();

@@ -46,8 +46,12 @@ final class Volatility {
 
   /** Whether the operator itself draws for each row, in an expression or in its EXISTS. */
   boolean drawsForEachRow(Algebra operator) {
-    return operator.expressions().stream()
-        .anyMatch(each -> !each.isDeterministic() || each.patterns().anyMatch(this::draws));
+    for (Expression each : operator.expressions()) {
+      if (!each.isDeterministic() || (each.hasExists() && each.patterns().anyMatch(this::draws))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean draws(Algebra algebra) {
@@ -73,12 +77,12 @@ final class Volatility {
         chooses |= of(operand).chooses;
       }
       for (Expression expression : algebra.expressions()) {
-        chooses |= expression.patterns().anyMatch(pattern -> of(pattern).chooses);
+        chooses |= expression.hasExists() && expression.patterns().anyMatch(it -> of(it).chooses);
       }
       if (drawsForEachRow(algebra)) {
         draws.add(analysis.of(algebra.operands().getFirst()).certain());
       }
-      findings = new Findings(draws.stream().reduce(Slots::and), chooses);
+      findings = new Findings(draws.isEmpty() ? Optional.empty() : draws.stream().reduce(Slots::and), chooses);
       known.put(algebra, findings);
     }
     return findings;

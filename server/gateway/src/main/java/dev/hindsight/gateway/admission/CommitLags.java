@@ -28,6 +28,9 @@ final class CommitLags {
 
   private static final int MOST_IDLE = 256;
 
+  /** So few stores have fewer subsets than there may be lags. */
+  private static final int MOST_STORES_BY_SUBSETS = 6;
+
   /** The writes to one set of stores. */
   private static final class Lag {
     int inFlight;
@@ -107,17 +110,28 @@ final class CommitLags {
   }
 
   /** Those whose trouble a write to some stores would meet too. */
-  private Stream<Lag> within(long stores) {
-    if (Long.bitCount(stores) == 1) {
-      return Stream.ofNullable(lags.get(stores));
+  private List<Lag> within(long stores) {
+    List<Lag> found = new ArrayList<>();
+    if (Long.bitCount(stores) > MOST_STORES_BY_SUBSETS) {
+      lags.forEach(
+          (mask, lag) -> {
+            if (mask != 0 && (mask & ~stores) == 0) {
+              found.add(lag);
+            }
+          });
+      return found;
     }
-    return lags.entrySet().stream()
-        .filter(each -> each.getKey() != 0 && (each.getKey() & ~stores) == 0)
-        .map(Map.Entry::getValue);
+    for (long some = stores; some != 0; some = (some - 1) & stores) {
+      Lag lag = lags.get(some);
+      if (lag != null) {
+        found.add(lag);
+      }
+    }
+    return found;
   }
 
   private synchronized boolean isFailing(long stores) {
-    return within(stores).anyMatch(lag -> lag.failing);
+    return within(stores).stream().anyMatch(lag -> lag.failing);
   }
 
   /** Writes to a store that is down lag too, and that is no overload. It may wait briefly. */
@@ -144,10 +158,10 @@ final class CommitLags {
 
   /** The longest lag of those stores that have their probes. */
   synchronized long nanos(long stores, long now) {
-    return within(stores)
-        .filter(lag -> lag.inFlight >= PROBING_WRITES)
-        .mapToLong(lag -> now - lag.reachedNanos)
-        .max()
-        .orElse(0);
+    long longest = 0;
+    for (Lag lag : within(stores)) {
+      longest = lag.inFlight >= PROBING_WRITES ? Math.max(longest, now - lag.reachedNanos) : longest;
+    }
+    return longest;
   }
 }

@@ -55,8 +55,8 @@ public final class WriteNotes {
     if (!write.clearedGraphs().isEmpty()) {
       list(notes, "cleared", write.clearedGraphs());
     }
-    List<Term> created =
-        write.homes().keySet().stream().filter(graph -> !graphs.contains(graph)).toList();
+    List<Term> created = new ArrayList<>(write.homes().keySet());
+    created.removeIf(graphs::contains);
     if (!created.isEmpty()) {
       list(notes, "placed", created);
     }
@@ -64,10 +64,11 @@ public final class WriteNotes {
   }
 
   private static List<String> namesOf(long stores, Catalog catalog) {
-    return catalog.layout().stores().stream()
-        .filter(store -> (store.mask() & stores) != 0)
-        .map(Store::name)
-        .toList();
+    List<String> names = new ArrayList<>();
+    for (long rest = stores & catalog.layout().allStores(); rest != 0; rest &= rest - 1) {
+      names.add(catalog.layout().store(Long.numberOfTrailingZeros(rest)).name());
+    }
+    return names;
   }
 
   private static void list(Map<String, Object> notes, String field, Collection<Term> graphs) {

@@ -33,6 +33,9 @@ public final class Parameters {
 
   private final List<String> namesAndValues = new ArrayList<>(6);
 
+  /** A Bloom filter of the names. A query is asked for some twenty, and has two or three. */
+  private long nameBits;
+
   /** Finds the first short field of a name, in a form that there may be no room to hold. */
   static Parameters skim(InputStream form, String name) throws IOException {
     byte[] piece = new byte[Spool.PIECE_BYTES];
@@ -85,6 +88,7 @@ public final class Parameters {
       } else if (unit == '&') {
         String text = text(encoded, field, out - field);
         namesAndValues.add(name == null ? text : name);
+        nameBits |= bitOf(namesAndValues.getLast());
         namesAndValues.add(name == null ? "" : text);
         name = null;
         field = out;
@@ -95,6 +99,14 @@ public final class Parameters {
         encoded[out++] = unit == '+' ? (byte) ' ' : unit;
       }
     }
+  }
+
+  private static long bitOf(String name) {
+    return 1L << name.hashCode();
+  }
+
+  private boolean lacks(String name) {
+    return (nameBits & bitOf(name)) == 0;
   }
 
   /** Negative for any other byte. */
@@ -116,6 +128,9 @@ public final class Parameters {
 
   /** The value of a parameter that may be given once, or again with the same value. */
   public @Nullable String one(String name) {
+    if (lacks(name)) {
+      return null;
+    }
     String found = null;
     for (int at = 0; at < namesAndValues.size(); at += 2) {
       if (namesAndValues.get(at).equals(name)) {
@@ -137,7 +152,7 @@ public final class Parameters {
   }
 
   public List<String> all(String name) {
-    if (!namesAndValues.contains(name)) {
+    if (lacks(name)) {
       return List.of();
     }
     List<String> values = new ArrayList<>();

@@ -203,7 +203,11 @@ public final class CommandSender {
   }
 
   private long openAt(CommandTarget to) {
-    return open.values().stream().filter(bunch -> bunch.route.equals(to)).count();
+    long count = 0;
+    for (Bunch bunch : open.values()) {
+      count += bunch.route.equals(to) ? 1 : 0;
+    }
+    return count;
   }
 
   private void depart() {
@@ -244,7 +248,11 @@ public final class CommandSender {
 
   private static List<Outcome> outcomes(Decoder reply, int count) {
     try {
-      return Stream.generate(() -> Codec.outcome(reply)).limit(count).toList();
+      List<Outcome> outcomes = new ArrayList<>(count);
+      while (outcomes.size() < count) {
+        outcomes.add(Codec.outcome(reply));
+      }
+      return outcomes;
     } catch (HindsightException unreadable) {
       throw new HindsightException(ErrorCode.WRITE_OUTCOME_UNKNOWN, unreadable.getMessage());
     }

@@ -155,14 +155,24 @@ final class LogReplicator {
     boolean thrifty = window.isLoaded(nowMicros) && view.membership().handovers().isEmpty();
     if (thrifty) {
       quorumSelector.weigh(view, nowMicros);
+      // Keepers may share a disk, where the first to be called are the first to have synced.
+      for (KeeperProgress progress : cursors.values()) {
+        if (progress.reached < progress.marked) {
+          sendIfDue(progress, view, true, nowMicros);
+        }
+      }
     }
     for (KeeperProgress progress : cursors.values()) {
-      if (!progress.busy
-          && nowMicros >= progress.restsUntilMicros
-          && (nowMicros >= progress.heartbeatMicros
-              || (!(thrifty && mayWait(progress, nowMicros)) && hasNews(progress, view)))) {
-        send(progress, view, nowMicros);
-      }
+      sendIfDue(progress, view, thrifty, nowMicros);
+    }
+  }
+
+  private void sendIfDue(KeeperProgress progress, LogView view, boolean thrifty, long nowMicros) {
+    if (!progress.busy
+        && nowMicros >= progress.restsUntilMicros
+        && (nowMicros >= progress.heartbeatMicros
+            || (!(thrifty && mayWait(progress, nowMicros)) && hasNews(progress, view)))) {
+      send(progress, view, nowMicros);
     }
   }
 

@@ -63,6 +63,7 @@ final class QuorumSelector {
         want(group.all, Math.max(due, marked));
       } else {
         want(group.first, marked);
+        group.first.forEach(progress -> progress.marked = Math.max(progress.marked, marked));
         if (marked >= due) {
           missing--;
         } else {

@@ -1,5 +1,8 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.catalog.StoreOperation;
+import java.util.function.Consumer;
+import java.util.HashSet;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -92,7 +95,7 @@ final class WriteRules {
     if (objection != null) {
       return Refused.invalid(objection);
     }
-    if (commit.homeless().stream().anyMatch(graph -> tables.catalog.home(graph) >= 0)
+    if (hasHome(commit.homeless())
         || tables.homeChanges.mayHavePlaced(newDigests(commit), record.id().begin())
         || tables.homeChanges.mayContest(
             newClaims(record), commit.claimed(), record.id().begin())) {
@@ -220,11 +223,20 @@ final class WriteRules {
   }
 
   private Set<Term> newDigests(Command.Commit commit) {
-    return Stream.concat(
-            commit.homeless().stream(),
-            tables.catalog.graphsOf(commit.record()).stream().map(CommitRecord.GraphHome::graph))
-        .filter(graph -> Digests.isFull(graph) && tables.catalog.home(graph) == GraphHomes.NONE)
-        .collect(Collectors.toSet());
+    Set<Term> digests = new HashSet<>();
+    Consumer<Term> addIfNew =
+        graph -> {
+          if (Digests.isFull(graph) && tables.catalog.home(graph) == GraphHomes.NONE) {
+            digests.add(graph);
+          }
+        };
+    commit.homeless().forEach(addIfNew);
+    tables.catalog.graphsOf(commit.record()).forEach(home -> addIfNew.accept(home.graph()));
+    return digests;
+  }
+
+  private boolean hasHome(List<Term> graphs) {
+    return !graphs.isEmpty() && graphs.stream().anyMatch(graph -> tables.catalog.home(graph) >= 0);
   }
 
   /**
@@ -258,10 +270,17 @@ final class WriteRules {
       }
       before = shard;
     }
-    int stores = layout.stores().size();
-    return record.graphs().stream().allMatch(home -> home.store() < stores)
-        && record.operations().stream().allMatch(operation -> operation.store() < stores)
-        && record.effects().stream().allMatch(effect -> effect.store() < stores);
+    int highest = -1;
+    for (CommitRecord.GraphHome home : record.graphs()) {
+      highest = Math.max(highest, home.store());
+    }
+    for (StoreOperation operation : record.operations()) {
+      highest = Math.max(highest, operation.store());
+    }
+    for (CommitRecord.Effect effect : record.effects()) {
+      highest = Math.max(highest, effect.store());
+    }
+    return highest < layout.stores().size();
   }
 
   /** For refusals that might not hold for a late copy of the command. */
