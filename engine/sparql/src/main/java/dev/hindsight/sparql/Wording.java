@@ -1,7 +1,5 @@
 package dev.hindsight.sparql;
 
-import java.util.stream.Stream;
-import java.util.Objects;
 import dev.hindsight.core.Term;
 import dev.hindsight.functions.EqualValues;
 import dev.hindsight.sparql.Lexer.Token;
@@ -9,7 +7,9 @@ import dev.hindsight.sparql.Skeleton.Hole;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,8 +97,7 @@ final class Wording {
       }
     }
     fixed.append(text, copied, text.length());
-    return new Wording(
-        base, fixed.toString(), gaps.toArray(Gap[]::new), terms, prefixes, template);
+    return new Wording(base, fixed.toString(), gaps.toArray(Gap[]::new), terms, prefixes, template);
   }
 
   private static long bytesOf(Term[] terms) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
@@ -222,6 +223,17 @@ class FastPathFuzzTest {
         assertEquals(parts(Queries.parseInFull(pair.getLast(), Queries.DEFAULT_BASE)), parts(fast));
       }
     }
+  }
+
+  @Test
+  void aKnownWordingChecksACallWithAnotherConstant() {
+    String text = "ASK { ?s ?p ?o FILTER regex(?o, '%s', 'i') }";
+    TemplateCache cache = new TemplateCache();
+    for (int times = 0; times < 3; times++) {
+      cache.parse(text.formatted("a"), Queries.DEFAULT_BASE);
+    }
+    assertNotNull(cache.parse(text.formatted("(b)"), Queries.DEFAULT_BASE));
+    assertNull(cache.parse(text.formatted("(b"), Queries.DEFAULT_BASE));
   }
 
   @Test

@@ -82,7 +82,9 @@ final class Volatility {
       if (drawsForEachRow(algebra)) {
         draws.add(analysis.of(algebra.operands().getFirst()).certain());
       }
-      findings = new Findings(draws.isEmpty() ? Optional.empty() : draws.stream().reduce(Slots::and), chooses);
+      findings =
+          new Findings(
+              draws.isEmpty() ? Optional.empty() : draws.stream().reduce(Slots::and), chooses);
       known.put(algebra, findings);
     }
     return findings;

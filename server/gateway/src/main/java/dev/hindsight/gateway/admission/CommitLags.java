@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * How far behind each store is with this gateway's small writes. The queue for commits cannot tell,
@@ -160,7 +159,8 @@ final class CommitLags {
   synchronized long nanos(long stores, long now) {
     long longest = 0;
     for (Lag lag : within(stores)) {
-      longest = lag.inFlight >= PROBING_WRITES ? Math.max(longest, now - lag.reachedNanos) : longest;
+      longest =
+          lag.inFlight >= PROBING_WRITES ? Math.max(longest, now - lag.reachedNanos) : longest;
     }
     return longest;
   }

@@ -1,8 +1,8 @@
 package dev.hindsight.compact.terms;
 
-import dev.hindsight.core.TermSpelling;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermSpelling;
 import java.util.Arrays;
 
 /**

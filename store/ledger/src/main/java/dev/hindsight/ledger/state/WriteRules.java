@@ -1,8 +1,5 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.StoreOperation;
-import java.util.function.Consumer;
-import java.util.HashSet;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
@@ -17,6 +14,7 @@ import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
+import dev.hindsight.catalog.StoreOperation;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
@@ -26,11 +24,11 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Outcome.Reason;
 import dev.hindsight.ledger.Outcome.Refused;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which writes, and which changes of the layout and the settings, get a version. */
