@@ -214,9 +214,9 @@ public abstract class ShardRun extends Run implements TermValues.Source {
 
   /** Reads any member of an id's series, which has that index in the id's code. */
   final void readAnyOfSeries(int id, int index, Slice into) {
-    Term first = id > 0 ? codes().first(index) : null;
+    byte[] first = id > 0 ? codes().first(index) : null;
     if (first != null) {
-      into.set(first);
+      into.set(first, 0, first.length);
     } else {
       read(id, into);
     }

@@ -1,5 +1,7 @@
 package dev.hindsight.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
@@ -31,7 +33,7 @@ final class TermCodes {
   private static final int[] NO_IDS = {};
 
   /** The ids are by the members' numbers, with 0 for one that has not been noted. */
-  private record Known(int index, Term first, int[] ids) {}
+  private record Known(int index, int hash, byte[] first, int[] ids) {}
 
   private final int count;
   private final LongPredicate mayGrow;
@@ -40,8 +42,11 @@ final class TermCodes {
   /** Half of each hash lies in one int and half in the next, so that neither can be torn. */
   private final int[] @Nullable [] hashes;
 
-  private final Map<Term, Known> byFirst = new ConcurrentHashMap<>();
+  /** An open hash table, at most half full. Each request asks it for most of its keys. */
+  private volatile @Nullable Known[] byFirst = new Known[16];
+
   private volatile @Nullable Known[] byIndex = new Known[16];
+  private volatile int seriesCount;
   private volatile long places;
 
   /** The test is asked for each further piece of memory, in bytes. */
@@ -61,12 +66,34 @@ final class TermCodes {
 
   /** The ids of the series with a first term, as far as they are known. It may be empty. */
   int[] ids(Slice first) {
-    Known series = byFirst.isEmpty() ? null : byFirst.get(first.toTerm());
+    Known series = seriesCount == 0 ? null : find(first);
     return series == null ? NO_IDS : series.ids;
   }
 
+  private @Nullable Known find(Slice first) {
+    int hash = (int) first.hash();
+    @Nullable Known[] table = byFirst;
+    for (int at = hash; ; at++) {
+      Known series = table[at & (table.length - 1)];
+      if (series == null
+          || (series.hash == hash
+              && Arrays.equals(
+                  series.first, 0, series.first.length, first.array(), first.offset(), first.end()))) {
+        return series;
+      }
+    }
+  }
+
+  private static void place(Known series, @Nullable Known[] table) {
+    int at = series.hash;
+    while (table[at & (table.length - 1)] != null) {
+      at++;
+    }
+    table[at & (table.length - 1)] = series;
+  }
+
   /** The first term of a series, or null if this thread has yet to see it. */
-  @Nullable Term first(int index) {
+  byte @Nullable [] first(int index) {
     @Nullable Known[] all = byIndex;
     Known series = index < all.length ? all[index] : null;
     return series == null ? null : series.first;
@@ -81,8 +108,8 @@ final class TermCodes {
     }
     byte[] first = Arrays.copyOfRange(term.array(), term.offset(), term.end());
     Series.spell(first, first.length, digits, 0);
-    Term name = Term.wrap(first);
-    Known series = byFirst.get(name);
+    Slice name = new Slice().set(first, 0, first.length);
+    Known series = find(name);
     series = series != null || isFull() ? series : add(name, digits);
     if (series == null) {
       return 0;
@@ -96,24 +123,33 @@ final class TermCodes {
 
   private boolean isFull() {
     return places > FREE_PLACES + (long) PLACES_PER_TERM * count
-        || byFirst.size() == MOST_SERIES - 1;
+        || seriesCount == MOST_SERIES - 1;
   }
 
-  private synchronized @Nullable Known add(Term first, int digits) {
-    Known series = byFirst.get(first);
+  private synchronized @Nullable Known add(Slice first, int digits) {
+    Known series = find(first);
     int size = Series.size(digits);
     if (series != null
         || isFull()
-        || !mayGrow.test(SERIES_BYTES + first.bytes().length + (long) Integer.BYTES * size)) {
+        || !mayGrow.test(SERIES_BYTES + first.length() + (long) Integer.BYTES * size)) {
       return series;
     }
-    series = new Known(byFirst.size() + 1, first, new int[size]);
+    series = new Known(seriesCount + 1, (int) first.hash(), first.array(), new int[size]);
     @Nullable Known[] all = byIndex;
     all = series.index < all.length ? all : Arrays.copyOf(all, 2 * all.length);
     all[series.index] = series;
     byIndex = all;
     places = places + size + SERIES_BYTES / Integer.BYTES;
-    byFirst.put(first, series);
+    seriesCount = series.index;
+    if (2 * series.index <= byFirst.length) {
+      place(series, byFirst);
+    } else {
+      @Nullable Known[] larger = new Known[2 * byFirst.length];
+      for (int index = 1; index <= series.index; index++) {
+        place(requireNonNull(all[index]), larger);
+      }
+      byFirst = larger;
+    }
     return series;
   }
 

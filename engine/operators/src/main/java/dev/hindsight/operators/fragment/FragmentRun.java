@@ -251,7 +251,11 @@ final class FragmentRun extends ShardRun {
       readColumns(in, columns, count);
     }
     if (columns[fragment.slots() - 1] == null) {
-      columns[fragment.slots() - 1] = IntStream.range(0, count).toArray();
+      int[] numbers = new int[count];
+      for (int key = 0; key < count; key++) {
+        numbers[key] = key;
+      }
+      columns[fragment.slots() - 1] = numbers;
     }
     return new Batch(columns, count);
   }

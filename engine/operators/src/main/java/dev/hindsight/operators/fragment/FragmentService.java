@@ -31,10 +31,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the fragments that gateways send, on the shards of this node. */
 public final class FragmentService implements Network.Handler {
   private static final int CACHED_FRAGMENT_BYTES = 2 << 20;
+  private static final int RECENT_FRAGMENTS = 2048;
+  private static final int MOST_RECENT_BYTES = 512;
   private static final FragmentRequests.Kind[] KINDS = FragmentRequests.Kind.values();
 
   private record Id(long high, long low) {}
@@ -48,6 +51,13 @@ public final class FragmentService implements Network.Handler {
   private final Cursors cursors = new Cursors();
   private final AtomicLongArray shortcuts = new AtomicLongArray(Shortcut.values().length);
   private final Map<EventExecutor, Backlog> backlogs = new ConcurrentHashMap<>();
+
+  /**
+   * Small fragments that have recurred, by their ids' low bits. A read of the cache also updates its
+   * order, which costs a light request a tenth of its time. A lost update does no harm.
+   */
+  private final @Nullable Compiled[] recent = new Compiled[RECENT_FRAGMENTS];
+
   private final Cache<Id, Compiled> compiled =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -167,7 +177,15 @@ public final class FragmentService implements Network.Handler {
   private Compiled compile(Decoder in) {
     Id id = new Id(in.fixed(), in.fixed());
     Slice form = in.slice(new Slice());
-    Compiled known = compiled.getIfPresent(id);
+    int place = (int) id.low & (RECENT_FRAGMENTS - 1);
+    Compiled known = recent[place];
+    if (known != null && known.id.equals(id)) {
+      return known;
+    }
+    known = compiled.getIfPresent(id);
+    if (known != null && known.bytes <= MOST_RECENT_BYTES) {
+      recent[place] = known;
+    }
     if (known == null) {
       Fragment fragment = Fragment.read(new Decoder(form.array(), form.offset(), form.length()));
       Plan plan = BatchTerms.bounded(fragment.plan());

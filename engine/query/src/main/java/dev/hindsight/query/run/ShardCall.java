@@ -124,11 +124,12 @@ final class ShardCall implements StoreCall {
   /** Sends the first requests of calls that were made together. */
   static void start(List<ShardCall> calls) {
     long now = Time.nanos();
+    List<Holders> nodes = new ArrayList<>(calls.size());
+    for (ShardCall call : calls) {
+      nodes.add(call.policy.nodes());
+    }
     // A long query's requests are worth spreading over the replicas' cores.
-    int[] choices =
-        Fiber.isLong()
-            ? null
-            : Round.choose(calls.stream().map(call -> call.policy.nodes()).toList(), now);
+    int[] choices = Fiber.isLong() ? null : Round.choose(nodes, now);
     for (int i = 0; i < calls.size(); i++) {
       ShardCall call = calls.get(i);
 
