@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +76,12 @@ final class TermCodes {
       if (series == null
           || (series.hash == hash
               && Arrays.equals(
-                  series.first, 0, series.first.length, first.array(), first.offset(), first.end()))) {
+                  series.first,
+                  0,
+                  series.first.length,
+                  first.array(),
+                  first.offset(),
+                  first.end()))) {
         return series;
       }
     }
@@ -122,8 +125,7 @@ final class TermCodes {
   }
 
   private boolean isFull() {
-    return places > FREE_PLACES + (long) PLACES_PER_TERM * count
-        || seriesCount == MOST_SERIES - 1;
+    return places > FREE_PLACES + (long) PLACES_PER_TERM * count || seriesCount == MOST_SERIES - 1;
   }
 
   private synchronized @Nullable Known add(Slice first, int digits) {

@@ -26,7 +26,6 @@ import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One fragment at work in a shard. It writes {@link Page}s, and waits between them. */

@@ -30,6 +30,9 @@ final class ReplicaSelector {
 
   private static final int CALLS_PER_ESTIMATE = 1024;
 
+  /** The quickest of so many answers is no longer that of a new connection, or of cold code. */
+  private static final int ANSWERS_TO_JUDGE = 32;
+
   /** Work that saves a longer one would cost other queries too much. */
   private static final long MOST_ROUND_TRIP_NANOS = 4_000_000;
 
@@ -64,7 +67,7 @@ final class ReplicaSelector {
         long[] quickest =
             nodes.values().stream()
                 .map(node -> node.typical)
-                .filter(times -> times.answers() >= TypicalTime.ANSWERS_TO_JUDGE)
+                .filter(times -> times.answers() >= ANSWERS_TO_JUDGE)
                 .mapToLong(TypicalTime::quickestNanos)
                 .sorted()
                 .toArray();

@@ -10,9 +10,6 @@ final class TypicalTime {
 
   private static final double MAX_CREEP = 0.1;
 
-  /** The quickest of so many answers is no longer that of a new connection, or of cold code. */
-  static final int ANSWERS_TO_JUDGE = 32;
-
   /** Something turns slow at four times the fastest's time, and well again at twice. */
   private static final int SLOW_RATIO = 4;
 
@@ -33,7 +30,6 @@ final class TypicalTime {
       double step = 1 + Math.min(MAX_CREEP, (double) (now - answeredNanos) / CREEP_NANOS);
       nanos = (double) tookNanos > nanos ? nanos * step : nanos / step;
     }
-    nanos = answers < ANSWERS_TO_JUDGE ? nanos : Math.max(nanos, (double) quickestNanos);
     answeredNanos = now;
   }
 
