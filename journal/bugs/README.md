@@ -12,7 +12,6 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
-- [A signed-on writer cannot finish a long load](signed-on-writer-cannot-finish-a-long-load.md)
 - [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
 - [A serving copy that loads outgrow passes its limit by over a tenth](outgrown-copy-passes-its-slack.md)
 - [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
@@ -391,6 +390,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ### `server/gateway`
 
+- [A signed-on writer could not finish a long load](signed-on-writer-cannot-finish-a-long-load.md)
 - [A few clients behind nginx were taken for a queue in it](few-clients-taken-for-a-proxys-queue.md)
 - [Requests whose clients had gone counted as work to come](hung-up-crowd-counts-as-work.md)
 - [A replacing load joined a file's blank node to another graph](replace-keeps-a-shared-blank-node.md)

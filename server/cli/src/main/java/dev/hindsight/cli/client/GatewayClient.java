@@ -1,5 +1,6 @@
 package dev.hindsight.cli.client;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -53,6 +54,7 @@ public final class GatewayClient implements AutoCloseable {
   private final HttpClient http;
   private final Map<String, String> headers;
   private final @Nullable SilenceLimit silence;
+  private @Nullable TokenFile tokenFile;
 
   /** {@code urls} has the addresses of one or more gateways, with commas between them. */
   public GatewayClient(String urls, @Nullable String token, @Nullable Path authority)
@@ -82,9 +84,19 @@ public final class GatewayClient implements AutoCloseable {
     bases = other.bases;
     gateways = other.gateways;
     token = other.token;
+    tokenFile = other.tokenFile;
     http = other.http;
     this.headers = headers;
     this.silence = silence;
+  }
+
+  /** Says that its token came from a file. If that was an access token, it takes later ones too. */
+  GatewayClient following(Path file) {
+    if (TokenFile.isAccessToken(token) && Files.isRegularFile(file)) {
+      tokenFile = new TokenFile(file, token);
+      tokenFile.follow(this);
+    }
+    return this;
   }
 
   private static String baseOf(String given) {
@@ -125,6 +137,9 @@ public final class GatewayClient implements AutoCloseable {
     }
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url() + path + query));
     headers.forEach(request::header);
+    if (tokenFile != null) {
+      return tokenFile.sign(request);
+    }
     return token.isEmpty() ? request : request.header("Authorization", "Bearer " + token);
   }
 
@@ -320,6 +335,9 @@ public final class GatewayClient implements AutoCloseable {
 
   @Override
   public void close() {
+    if (tokenFile != null) {
+      tokenFile.close();
+    }
     http.shutdownNow();
   }
 }

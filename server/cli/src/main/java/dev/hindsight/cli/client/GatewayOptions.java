@@ -47,6 +47,7 @@ public final class GatewayOptions {
 
   public GatewayClient connect() throws IOException {
     String token = tokenFile == null ? System.getenv("HINDSIGHT_TOKEN") : TextFiles.read(tokenFile);
-    return new GatewayClient(url, token, authority);
+    GatewayClient client = new GatewayClient(url, token, authority);
+    return tokenFile == null ? client : client.following(tokenFile);
   }
 }

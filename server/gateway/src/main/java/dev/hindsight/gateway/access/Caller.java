@@ -26,12 +26,6 @@ public record Caller(
     this(identity, name, user, Limits.NONE, user == null ? null : user.end());
   }
 
-  public void requireUnexpired() {
-    if (end != null && !Time.now().isBefore(end)) {
-      throw Callers.unauthenticated("the token expired at " + end);
-    }
-  }
-
   public boolean isAnonymous() {
     return identity.isEmpty();
   }

@@ -112,7 +112,7 @@ public final class Callers {
     Caller caller =
         header == null ? Caller.ANONYMOUS : holderOf(secretIn(header), exchange, snapshot);
     exchange.signedInAs(caller.name());
-    caller.requireUnexpired();
+    TokenTerm.requireNotPast(caller.end());
     return caller;
   }
 

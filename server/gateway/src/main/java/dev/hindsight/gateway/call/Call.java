@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.gateway.access.TokenTerm;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -46,6 +47,7 @@ public final class Call implements AutoCloseable {
   private final Backend backend;
   private final Exchange exchange;
   private final Caller caller;
+  private final TokenTerm term;
   private final Object client;
   private @Nullable Catalog catalog;
   private boolean hadSnapshot;
@@ -82,6 +84,7 @@ public final class Call implements AutoCloseable {
     this.backend = backend;
     this.exchange = exchange;
     caller = backend.callers().recognise(exchange, this::catalog);
+    term = TokenTerm.of(caller, exchange);
     client =
         caller.isAnonymous() || caller.isRoot()
             ? new Anonymous(exchange.client(), exchange.header(HttpHeaderNames.USER_AGENT))
@@ -126,6 +129,10 @@ public final class Call implements AutoCloseable {
     return caller;
   }
 
+  public TokenTerm term() {
+    return term;
+  }
+
   /** Equal for callers that share their turns. */
   public Object client() {
     return client;
@@ -137,7 +144,7 @@ public final class Call implements AutoCloseable {
    * to queue.
    */
   public void require(Right right) {
-    CallAccess needed = new CallAccess(backend.callers(), caller, right);
+    CallAccess needed = new CallAccess(backend.callers(), caller, term, right);
     if (catalog != null || needed.objection() != null) {
       needed.admit(catalog());
     }

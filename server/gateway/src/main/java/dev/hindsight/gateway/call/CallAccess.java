@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.gateway.access.TokenTerm;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Caller;
@@ -12,20 +13,22 @@ import org.jspecify.annotations.Nullable;
 final class CallAccess {
   private final Callers callers;
   private final Caller caller;
+  private final TokenTerm term;
   private final Right needed;
 
   /** The rights by which the call does its work: those of its latest snapshot. */
   private volatile @Nullable Rights granted;
 
-  CallAccess(Callers callers, Caller caller, Right needed) {
+  CallAccess(Callers callers, Caller caller, TokenTerm term, Right needed) {
     this.callers = callers;
     this.caller = caller;
+    this.term = term;
     this.needed = needed;
   }
 
   /** Refuses a snapshot that the caller may not use. It may show writes up to this moment. */
   void admit(Catalog snapshot) {
-    caller.requireUnexpired();
+    term.requireUnexpired();
     Rights rights = callers.rights(caller, () -> snapshot);
     needed.check(rights);
     granted = rights;
@@ -34,7 +37,7 @@ final class CallAccess {
   /** Why the call must end, by what the gateway has last heard; or null. For any thread. */
   @Nullable HindsightException objection() {
     try {
-      caller.requireUnexpired();
+      term.requireUnexpired();
       Rights used = granted;
       Rights now = callers.lastKnownRights(caller);
       needed.check(now);

@@ -34,7 +34,7 @@ enum Route {
   API(needs(Right.READ, "GET", "POST", "HEAD"), needs(Right.WRITE, "PUT", "DELETE")),
   HISTORY(needs(Right.READ, "GET", "HEAD")),
   SHAPES(needs(Right.ADMIN_ALL, "GET", "HEAD", "POST")),
-  QUERIES(needs(Right.READ, "GET", "HEAD", "DELETE")),
+  QUERIES(needs(Right.READ, "GET", "HEAD", "POST", "DELETE")),
   TOKENS(needs(Right.ADMIN, "GET", "HEAD", "POST", "DELETE")),
   CALLER(needs(Right.READ, "GET", "HEAD")),
   STORES(needs(Right.READ, "GET", "HEAD")),

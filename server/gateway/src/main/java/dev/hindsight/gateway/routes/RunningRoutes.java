@@ -1,5 +1,8 @@
 package dev.hindsight.gateway.routes;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.hindsight.core.Release;
+import dev.hindsight.gateway.access.Renewal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -25,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists and cancels the requests that are running, on this gateway and on the others, and gathers
+ * Lists, cancels and renews the requests that are running, on this gateway and on the others, and gathers
  * their other lists.
  */
 public final class RunningRoutes {
@@ -39,13 +42,23 @@ public final class RunningRoutes {
    * @param owner the identity whose requests are meant, or null for everyone's
    * @param cancel the id of the request to cancel, or null to list them
    */
-  record Question(Topic topic, @Nullable String owner, @Nullable String cancel) {}
+  record Question(
+      Topic topic,
+      @Nullable String owner,
+      @Nullable String cancel,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Renewal renewal) {
+    Question(Topic topic, @Nullable String owner, @Nullable String cancel) {
+      this(topic, owner, cancel, null);
+    }
+  }
 
   enum Topic {
     RUNNING,
     SLOW,
     CLIENTS,
-    VIEWS
+    VIEWS,
+    /** From level 3. */
+    RENEWAL
   }
 
   record Found(List<Map<String, Object>> queries, int total, List<Clients.Use> clients) {}
@@ -88,6 +101,9 @@ public final class RunningRoutes {
       exchange.allow("GET", "HEAD");
       call.require(Right.ADMIN_ALL);
       exchange.response().json(200, listClients());
+    } else if (path.getFirst().equals("renew")) {
+      exchange.allow("POST");
+      exchange.response().json(200, renewAll(Renewal.by(call.caller(), exchange.header(Renewal.KEY))));
     } else {
       exchange.allow("DELETE");
       Map<String, Object> victim =
@@ -154,6 +170,25 @@ public final class RunningRoutes {
     return Json.object("clients", Clients.busiest(all), "silent", silent(answers));
   }
 
+  /** Behind a balancer, a client cannot tell which gateway has its request. */
+  private Map<String, Object> renewAll(Renewal renewal) {
+    Question order = new Question(Topic.RENEWAL, null, null, renewal);
+    Map<String, Found> answers =
+        network.level() >= Release.THIRD_LEVEL
+            ? askAll(order)
+            : Map.of(network.self(), answer(order));
+    int renewed = answers.values().stream().mapToInt(Found::total).sum();
+    return Json.object("renewed", renewed, "silent", silent(answers));
+  }
+
+  private Found renew(Renewal renewal) {
+    int renewed = 0;
+    for (Call call : running.of(renewal.identity()).values()) {
+      renewed += call.term().extend(renewal) ? 1 : 0;
+    }
+    return new Found(List.of(), renewed, List.of());
+  }
+
   private Optional<Map<String, Object>> cancel(Question order) {
     return answer(order).queries().stream()
         .findAny()
@@ -182,6 +217,7 @@ public final class RunningRoutes {
       case RUNNING -> answerOfRunning(question);
       case SLOW -> fromHere(running.slow().of(question.owner()));
       case VIEWS -> fromHere(views.describe().stream().limit(MAX_LISTED).toList());
+      case RENEWAL -> renew(requireNonNull(question.renewal()));
       case CLIENTS -> new Found(List.of(), 0, ownClients());
     };
   }

@@ -263,7 +263,7 @@ record SparqlRoutes(
 
   private static void label(Call call, long version) {
     // Another gateway may have taken the snapshot, and does not know when the token expires.
-    call.caller().requireUnexpired();
+    call.term().requireUnexpired();
     call.exchange().response().header(Call.VERSION, version).header(SHAPE, call.queries().shape());
     CallRules rules = call.queries().rules();
     if (rules != null) {

@@ -87,7 +87,7 @@ final class Waiter {
 
   private boolean hasSameAccess() {
     try {
-      call.caller().requireUnexpired();
+      call.term().requireUnexpired();
       return call.visibleStores() == readable;
     } catch (HindsightException _) {
       return false; // The next run is refused, and says why.
