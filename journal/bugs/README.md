@@ -650,6 +650,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ### `store/compact`
 
+- [Helpers left a shared build at the first table that ended](helpers-left-every-shared-build.md)
 - [A serving copy came late, or fell behind, on a saturated gateway](copy-falls-behind-on-busy-gateway.md)
 - [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
 - [A few longer names among numbered ones made a rebuilt copy an eighth larger](longer-names-inflate-a-copy.md)

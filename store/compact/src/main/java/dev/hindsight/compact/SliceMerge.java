@@ -40,7 +40,7 @@ final class SliceMerge {
           in.list(_ -> new Share(in.natural(), in.natural(), in.number())),
           in.bool(),
           in.natural(),
-          in.natural());
+          Math.toIntExact(in.number()));
     }
   }
 

@@ -30,6 +30,9 @@ class SharedBuildTest {
   private final Random random = new Random(Long.getLong("seed", 1));
   private final Set<Integer> kindsAnswered = ConcurrentHashMap.newKeySet();
 
+  /** The builder hides a helper's failures, by doing those tasks itself. */
+  private final AtomicInteger unanswered = new AtomicInteger();
+
   /** It fails for good after so many answers. */
   private final class Other implements Helper, AutoCloseable {
     final BuildAssistant assistant;
@@ -50,7 +53,9 @@ class SharedBuildTest {
       if (left.decrementAndGet() < 0) {
         throw new HindsightException(ErrorCode.NODE_UNREACHABLE, "it has died");
       }
+      unanswered.incrementAndGet();
       byte[] answer = assistant.answer(new Decoder(request));
+      unanswered.decrementAndGet();
       kindsAnswered.add(new Decoder(request).natural());
       return answer;
     }
@@ -96,6 +101,7 @@ class SharedBuildTest {
             model.stream().filter(quad -> quad.graph().equals(small)).collect(Collectors.toSet()),
             Set.copyOf(quadsIn(view, small)));
         assertEquals(BuildAssistant.SLICE + 1, kindsAnswered.size());
+        assertEquals(0, unanswered.get());
       }
     }
   }

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.access;
 
-import dev.hindsight.core.Time;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 

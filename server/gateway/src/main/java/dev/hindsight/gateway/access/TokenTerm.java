@@ -1,11 +1,13 @@
 package dev.hindsight.gateway.access;
 
-import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.core.Time;
+import dev.hindsight.gateway.http.Exchange;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
-/** Until when one request may run on its caller's token, and on any {@link Renewal}. For any thread. */
+/**
+ * Until when one request may run on its caller's token, and on any {@link Renewal}. For any thread.
+ */
 public final class TokenTerm {
   /** Of a token that does not expire. */
   private static final TokenTerm ENDLESS = new TokenTerm(Caller.ANONYMOUS, null);

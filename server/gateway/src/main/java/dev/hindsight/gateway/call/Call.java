@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.gateway.access.TokenTerm;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -14,6 +13,7 @@ import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Limits;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.access.TokenTerm;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.http.Exchange;

@@ -1,12 +1,12 @@
 package dev.hindsight.gateway.call;
 
-import dev.hindsight.gateway.access.TokenTerm;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Caller;
 import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
+import dev.hindsight.gateway.access.TokenTerm;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a call to its token for as long as it runs, and not only when it arrives. */

@@ -1,11 +1,11 @@
 package dev.hindsight.gateway.routes;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.hindsight.core.Release;
-import dev.hindsight.gateway.access.Renewal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.hindsight.core.Release;
+import dev.hindsight.gateway.access.Renewal;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Clients;
@@ -28,8 +28,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists, cancels and renews the requests that are running, on this gateway and on the others, and gathers
- * their other lists.
+ * Lists, cancels and renews the requests that are running, on this gateway and on the others, and
+ * gathers their other lists.
  */
 public final class RunningRoutes {
 
@@ -103,7 +103,9 @@ public final class RunningRoutes {
       exchange.response().json(200, listClients());
     } else if (path.getFirst().equals("renew")) {
       exchange.allow("POST");
-      exchange.response().json(200, renewAll(Renewal.by(call.caller(), exchange.header(Renewal.KEY))));
+      exchange
+          .response()
+          .json(200, renewAll(Renewal.by(call.caller(), exchange.header(Renewal.KEY))));
     } else {
       exchange.allow("DELETE");
       Map<String, Object> victim =

@@ -132,7 +132,8 @@ class RenewalTest {
   void aRenewalNeedsAnAccessTokenAndALongKey() throws Exception {
     Client ann = first.token(provider.sign(provider.claims("ann", "staff")));
     for (Client client :
-        List.of(ann, ann.with(Renewal.KEY, "short"), first.token("root").with(Renewal.KEY, OWN_KEY))) {
+        List.of(
+            ann, ann.with(Renewal.KEY, "short"), first.token("root").with(Renewal.KEY, OWN_KEY))) {
       assertEquals("400 BAD_REQUEST", client.send("POST", "/queries/renew").problem());
     }
   }
