@@ -79,6 +79,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Cycles](cycles.md) | Each row closes a cycle from its shorter list, in a shard and across stores. |
 | [Intersections](intersections.md) | Two lists bind a variable at once, through bitmaps. What an index entry costs, and counts against DuckDB. |
 | [SERVICE](service.md) | Bound keys are sent along, and an answer of a round size is checked for a cut. |
+| [Reasoning and identity](reasoning.md) | A shape is rewritten into unions, from a schema and links that the gateway keeps by the result cache's proof. |
 | [Bindings and versions](read-parameters.md) | A binding enters during translation, and an earlier version is read with today's catalog. |
 | [Text in and out](text-in-and-out.md) | N-Triples, N-Quads and results have our own byte-level code, and other syntaxes stay with Jena. |
 

@@ -139,7 +139,7 @@ record RandomOntology(Random random) {
       case 15 ->
           "%s %s FILTER(STR(%s) > 'urn:n:1') FILTER(?b != %s)"
               .formatted(first, pattern(), variable(), node());
-      case 16 -> "?a %s ?c LATERAL { %s }".formatted(property(), group(depth - 1));
+      case 16 -> "?a %s ?c LATERAL { %s OPTIONAL { %s } }".formatted(property(), first, pattern());
       case 17 ->
           "?a %s [] LATERAL { SELECT ?a ?b { %s } ORDER BY ?b LIMIT 2 }"
               .formatted(property(), first);

@@ -170,6 +170,8 @@ class ReasoningDifferentialTest {
       }
     }
     writeOne();
+    // The gateway then keeps a schema that is too new for those.
+    ask(caller, "ASK {}", way.parameters()).ok();
     later.forEach(Runnable::run);
   }
 

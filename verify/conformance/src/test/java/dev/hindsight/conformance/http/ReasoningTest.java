@@ -91,6 +91,16 @@ class ReasoningTest extends OnSmallCluster {
   }
 
   @Test
+  void anEarlierVersionHasItsOwnSchemaAndLinks() {
+    String version = client.get(target(DRUGS, BOTH)).ok().header("Hindsight-Version");
+    insert("b", ":Injected rdfs:subClassOf :Drug . :coumadin owl:sameAs :warfarin");
+    assertEquals(List.of("aspirin", "coumadin", "heparin"), rows(client.get(target(DRUGS, BOTH))));
+    assertEquals(
+        List.of("aspirin", "warfarin"),
+        rows(client.get(target(DRUGS, BOTH + "&version=" + version))));
+  }
+
+  @Test
   void theSchemaOfAStoreThatIsNotCopiedIsNotKept() {
     Client gateway = cluster.gatewayNotCopying("b");
     for (int time = 0; time < 4; time++) {
