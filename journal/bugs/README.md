@@ -128,6 +128,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A run that moved to another loop forgot its wait](moved-run-forgets-its-wait.md)
 - [A client's look-ups were refused while one of its scans was late](look-ups-refused-for-a-late-scan.md)
 - [Nodes of 0.2.0 would have joined this release](releases-mix-in-one-cluster.md)
+- [A gateway far from the ledger refused queries while half idle](distant-ledger-taken-for-an-overload.md)
 - [A panel that waited for a fill was refused after nine seconds](panel-refused-late-after-waiting-for-a-fill.md)
 - [A query with short steps starved beside work with long ones](short-steps-starve-beside-long-ones.md)
 - [A pause outside an event loop could end at once](sleep-ends-early.md)

@@ -240,6 +240,15 @@ public abstract class Job implements Congestion, AutoCloseable {
     return waits.during(wait);
   }
 
+  /** Runs a wait for a snapshot, which counts as one for others. */
+  protected final <T> T awaitSnapshot(Supplier<T> wait) {
+    long sinceNanos = Time.nanos();
+    T snapshot = waitForOthers(wait);
+    long now = Time.nanos();
+    resources.ledgerTrip.took(now - sinceNanos, now);
+    return snapshot;
+  }
+
   /** Marks the start of a step that others may make worthless. See {@link #lostSince}. */
   public final long mark() {
     return waits.mark();

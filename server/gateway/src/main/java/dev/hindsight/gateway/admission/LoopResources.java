@@ -36,6 +36,7 @@ final class LoopResources {
   final LoadShedder slow = new LoadShedder("slow requests", WAIT_SHARE, true);
   final LoadShedder lag = new LoadShedder("writes to the same store", LAG_SHARE, false);
   final RefusalSpacing spacing = new RefusalSpacing(Time.nanos(), Time::cpuNanos);
+  final LeastTrip ledgerTrip = new LeastTrip(Time.nanos());
   final Permits heavy;
   final Permits commits;
 
@@ -84,7 +85,7 @@ final class LoopResources {
       ClientShare share, long snapshotNanos, long ageNanos, long leftNanos, long now) {
     RunQueue queue = RunQueue.of(loop);
     return cpu.objection(
-        outlook(queue.light(), share, snapshotNanos, now),
+        outlook(queue.light(), share, snapshotNanos, now).beyond(ledgerTrip.nanos()),
         AdmissionPolicy.isYoung(ageNanos) && queue.isBehindWithAll(share, now),
         ageNanos,
         leftNanos,

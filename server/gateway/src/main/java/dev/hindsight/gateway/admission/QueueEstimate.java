@@ -18,6 +18,16 @@ record QueueEstimate(int count, long nanos, int ahead, long waitNanos, long dela
     return new QueueEstimate(0, 0, 0, 0, nanos);
   }
 
+  /** The same queue, without some work that is always there. */
+  QueueEstimate beyond(long usualNanos) {
+    return new QueueEstimate(
+        count,
+        Math.max(0, nanos - usualNanos),
+        ahead,
+        Math.max(0, waitNanos - usualNanos),
+        delayNanos);
+  }
+
   /** Whether it would wait for longer than some time, behind more than a stall leaves. */
   boolean isCrowdedFor(long limitNanos) {
     return ahead >= Thresholds.MANY_REQUESTS && waitNanos > limitNanos;

@@ -86,6 +86,10 @@ final class ShapeCosts {
     private final long predictedNanos;
     private final Client client;
     private final boolean knownQuick;
+
+    /** False for a shape's first runs, which are slow because its code is cold. */
+    private final boolean hadRun;
+
     private boolean tried;
     private boolean heavy;
     private boolean surprise;
@@ -96,6 +100,7 @@ final class ShapeCosts {
       this.predictedNanos = predictedNanos;
       this.client = client;
       Cost cost = costs.get(shape);
+      hadRun = cost != null;
       knownQuick = cost != null && cost.meanNanos < QUICK_NANOS;
       heavy = predictedNanos > HEAVY_NANOS || (!knownQuick && isSuspect() && !mayTry());
     }
@@ -242,7 +247,7 @@ final class ShapeCosts {
         long mean = before.meanNanos + (Math.min(MOST_NANOS, nanos) - before.meanNanos) / 4;
         long now = Time.nanos();
         long untilNanos =
-            nanos >= FAR_FROM_QUICK_NANOS
+            nanos >= FAR_FROM_QUICK_NANOS && hadRun
                 ? now + SUSPECT_NANOS
                 : costs.containsKey(shape) ? before.suspectUntilNanos : now;
         keep(new Cost(mean, before.heavyNanos, before.shortestNanos, before.finished, untilNanos));

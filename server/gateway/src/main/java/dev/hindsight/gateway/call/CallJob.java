@@ -58,7 +58,7 @@ public final class CallJob extends Job {
   <T> T awaitLedger(Supplier<T> wait) {
     askedLedgerNanos = Time.nanos();
     lacksSnapshot = true;
-    T snapshot = waitForOthers(wait);
+    T snapshot = awaitSnapshot(wait);
     lacksSnapshot = false;
     return snapshot;
   }

@@ -91,11 +91,11 @@ class StarvedLoopTest {
         foresee(shape.name());
         boolean early = hasSlowBacklog();
         if (!early) {
-          awaitSnapshot();
+          takeSnapshot();
         }
         runs().weigh(shape.name(), 0);
         if (early) {
-          awaitSnapshot();
+          takeSnapshot();
         }
         for (int step = 0; step < (fromView ? VIEW_STEPS : shape.steps); step++) {
           if (stopped != null) {
@@ -115,7 +115,7 @@ class StarvedLoopTest {
       return stopped != null ? stopped : new Outcome(shape, answered, ageNanos());
     }
 
-    private void awaitSnapshot() {
+    private void takeSnapshot() {
       CompletableFuture<Boolean> snapshot = new CompletableFuture<>();
       long nanos = (long) (5 * MILLI / host.speed / host.coreShare);
       var _ = host.loop.schedule(() -> snapshot.complete(true), nanos, TimeUnit.NANOSECONDS);
