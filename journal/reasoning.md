@@ -36,7 +36,7 @@ Times are medians from one client that asked the query and its hand-written form
 | | | `COUNT(*)` over one variable becomes `COUNT(DISTINCT)` | 1.2 times |
 | Two hops under `COUNT(DISTINCT)` | 2.5 times | No `DISTINCT` on a pattern whose repeats cannot matter | 1.1 times |
 | A variable predicate, with 300 subproperties | 8.2 times from the stores | One pattern and a table, from 9 roles on | 1.2 times |
-| Testing 50,000 members for one of three classes, among 10 million typed | 3,872 ms against 47 from the stores, which sent every type triple | A pattern for each class, up to 8 | Not measured again at that size |
+| Testing 50,000 members for one of three classes, among 10 million typed | 3,872 ms against 47 from the stores, which sent every type triple | A pattern for each class, up to 8 | 1.0 times among 2 million; not measured again at that size |
 | A text filter on a predicate with aliases | 40 ms against 7 without `sameAs` | Filters move into the branches, where an index may serve them | No gain on that query |
 
 A pattern for each class has a cost: counting all members of five classes from the stores went from 1.0 to 1.9 times the wording with `VALUES`.
