@@ -36,6 +36,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Where the time goes](where-the-time-goes.md) | At the user's size, queries from the stores spend their time on packets, and a load in its busiest replicas. |
 | [Store tables](store-tables.md) | Each store is also held in a few compact parts on replica nodes, as many as its load needs. A query sends 7 requests in place of 23. |
 | [What grows with the square of the nodes](many-nodes.md) | Loads go down a tree of gateways, sources' ages spread by gossip, and a holder waits for four ahead of it. Up to 63 groups. |
+| [Before the runs on 240 and 1,000 machines](before-large-runs.md) | The stores alone should hold the rate, but miss a p99 of 40 ms on these hosts, so that run was not made. The steps for both runs. |
 | [Goodput on 32 cores](goodput.md) | A gateway with many loops uses ZGC, recounts back off, and the driver gets a loop for 4 cores. The target is missed. |
 | [A large gateway's collector](gateway-collector.md) | Gateways of any size run on G1, which takes less CPU time than ZGC at no worse a p99. |
 | [Where 32 cores' time goes](cpu-by-thread.md) | A plan that begins with few rows does not search an order for its first ones. With 72 keepers, a trickle of writes and a flood on idle cores both get a tick of 18 ms. |

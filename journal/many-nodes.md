@@ -13,10 +13,15 @@
 | The gateways that a loading gateway calls every 0.4 s, and every 2 s to say that it is loading | 851 | 38 | `LoadNoticesTest`, `RunningLoadsTest` |
 | Probes of replicas a second, if one balancer checks each gateway once a second | 61,000 | 7,700 | `SpotCheckTest` |
 | The holders of tables that are pushed a commit, with 30 parts | All | Those of its part | `FeedServiceTest` |
+| Replays that reach the stores after a first load, at most, a second | 426,000 | None | `OnlyIfCoveredTest` |
 
 - **Loads would have broken the run.** A load of 200 MB is 170 GB to 852 gateways, or about six minutes of three one-core replicas. The load waits two minutes at most. The copies would then lag, and their queries would go to the same replicas. That is arithmetic, and on 48 machines a large load had already raised the p99 for 100 s.
 - **Spreading is now slower where packets are free.** With a transfer of 20 s, the last of 852 holders has its copy 68 s after the build, against 44, and 144 s against 48 with a zone down. The simulation charges nothing for a request. The old way's 300,000 TLS handshakes and 1,600 requests a second to the builder's one core are not free: 382 real holders took two minutes.
 - **Seating a group** compared every free gateway with every holder, for every seat. That was only 0.3 s of a search at 852, but is gone.
+
+## Copies that wear out together
+
+On 48 machines, all 37 copies were worn after 13 minutes of writes. The first successor took 90 s to build, and up to twenty gateways then took it at once, at about 35 MB a second in and out. That filled their one core, and 1,650 queries were refused. A holder whose old copy still serves now rests between chunks, so that it takes 8 MiB a second for each core. This has not been measured on such machines. Staggering the holders instead would break up the chains, and still fill each core in its turn.
 
 ## What did not
 

@@ -59,8 +59,16 @@ record LentImage(RetryingCalls lender, long loan) implements AutoCloseable {
 
   private record Asked(Chunk chunk, Supplier<byte[]> reply) {}
 
-  void download(IncomingImage into) {
-    into.fill(new Window(into.image)::take);
+  /**
+   * @param betweenChunks may pause, to leave both ends' cores to their queries
+   */
+  void download(IncomingImage into, Runnable betweenChunks) {
+    Window window = new Window(into.image);
+    into.fill(
+        () -> {
+          betweenChunks.run();
+          return window.take();
+        });
   }
 
   /** Ends the loan. */

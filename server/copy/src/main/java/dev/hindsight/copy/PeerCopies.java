@@ -1,5 +1,6 @@
 package dev.hindsight.copy;
 
+import java.util.function.BooleanSupplier;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.memory.Image;
 import dev.hindsight.core.Decoder;
@@ -20,13 +21,24 @@ final class PeerCopies {
   /** A busy node answers late or not at all. One that has no process fails at once. */
   private static final long QUICK_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /**
+   * A group's copies wear out together, and at full speed their successors would fill all its cores
+   * at once. Receiving this much, and passing it on, takes about a tenth of a slow core.
+   */
+  private static final long LEISURELY_BYTES_PER_CORE_SECOND = 8 << 20;
+
   private final Network network;
   private final CopyLender copyLender;
   private final Copy copy;
   private final long mostWornBytes;
+  private final BooleanSupplier canWait;
   private @Nullable Position reached;
 
-  PeerCopies(Network network, CopyLender copyLender, Copy copy, long mostWornBytes) {
+  /**
+   * @param canWait whether a copy of the same scope serves meanwhile
+   */
+  PeerCopies(Network network, CopyLender copyLender, Copy copy, long mostWornBytes, BooleanSupplier canWait) {
+    this.canWait = canWait;
     this.network = network;
     this.copyLender = copyLender;
     this.copy = copy;
@@ -59,6 +71,13 @@ final class PeerCopies {
     return reached;
   }
 
+  private void rest() {
+    if (canWait.getAsBoolean()) {
+      long bytesPerSecond = LEISURELY_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors();
+      Fiber.sleepNanos(TimeUnit.SECONDS.toNanos(LentImage.CHUNK_BYTES) / bytesPerSecond);
+    }
+  }
+
   private CopyLender.Answer takeFrom(String node, LongConsumer makeRoom) {
     byte[] request =
         copy.scope().encode(new Encoder().number(CopyLender.BORROW)).fixed(mostWornBytes).toBytes();
@@ -72,7 +91,7 @@ final class PeerCopies {
         makeRoom.accept(image.bytes());
         IncomingImage incomingImage = new IncomingImage(copy.scope(), position, image, 0);
         copyLender.begin(incomingImage);
-        lent.download(incomingImage);
+        lent.download(incomingImage, this::rest);
         copy.open(CompactStore.open(image));
       } catch (RuntimeException failure) {
         copyLender.end();

@@ -138,6 +138,11 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
     return relay.loans();
   }
 
+  /** Whether there are so many gateways that the stores could not bear a little work for each. */
+  public boolean isOneOfMany() {
+    return gateways.size() > GatewayTree.TOP;
+  }
+
   /** Has a copy built, as a query would. */
   public void prepare() {
     maintenance.asked();

@@ -34,6 +34,7 @@ class CopyLenderTest implements Network {
   private final CopyLender middle = new CopyLender();
   private final byte[] content = new byte[CHUNKS * LentImage.CHUNK_BYTES - 5];
   private final CompletableFuture<Void> passedOn = new CompletableFuture<>();
+  private final AtomicInteger pauses = new AtomicInteger();
   private volatile boolean released;
   private volatile boolean damaging;
   private final IncomingImage first;
@@ -65,7 +66,7 @@ class CopyLenderTest implements Network {
             threads,
             () -> {
               try (lent) {
-                lent.download(second);
+                lent.download(second, pauses::incrementAndGet);
               }
               return second;
             });
@@ -124,6 +125,7 @@ class CopyLenderTest implements Network {
     second.image.read(0, ByteBuffer.wrap(arrived));
     assertArrayEquals(content, arrived);
     assertTrue(released);
+    assertEquals(CHUNKS, pauses.get());
   }
 
   @Test

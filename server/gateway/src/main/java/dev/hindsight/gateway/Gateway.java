@@ -330,6 +330,7 @@ public final class Gateway implements AutoCloseable {
                     settings,
                     network,
                     backend,
+                    copies.isOneOfMany(),
                     policies,
                     router,
                     certificate == null ? null : certificate.loaded()));

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway;
 
+import dev.hindsight.query.plan.Coverage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.copy.CopySettings;
@@ -61,6 +62,7 @@ final class ReplayServer implements ReplayTarget {
       GatewaySettings settings,
       NettyNetwork network,
       Backend real,
+      boolean sparesStores,
       Policies policies,
       Router realRouter,
       HttpsFiles.@Nullable Loaded certificate) {
@@ -69,7 +71,9 @@ final class ReplayServer implements ReplayTarget {
     QueryEngine engine =
         new QueryEngine(network, Endpoints.NONE, QueryEngine.Limits.DEFAULT, settings.scratch());
     learner = Learner.startAlone(engine, network, network.loops(), ledger::snapshot);
-    runner = new WithinCopiedStores(new OutageGate(learner), settings.copies());
+    Demands demands = new Demands();
+    QueryRunner any = new OutageGate(learner);
+    runner = new WithinCopiedStores(sparesStores ? new OnlyIfCovered(any, demands) : any, settings.copies());
     ResultCache results = new ResultCache(runner, settings.copies()::uncopiedStores);
     results.reportHitsTo(learner::countCached);
     Views views = new Views(results, engine, learner::predictedMicros, ViewSettings.DEFAULT);
@@ -97,7 +101,6 @@ final class ReplayServer implements ReplayTarget {
             real.scratch(),
             real.network());
     List<String> alone = List.of(network.self());
-    Demands demands = new Demands();
     Membership noGroup = new Membership(network.self(), alone, CopySettings.NONE, demands);
     Router router =
         realRouter.forQueriesAlone(

@@ -169,12 +169,17 @@ public final class Warmup implements AutoCloseable {
     return new Observation(
         Time.nanos(),
         host.requests.getAsLong(),
-        host.working.getAsBoolean() || host.copies.isAmidLoads(),
+        host.working.getAsBoolean() || host.copies.isAmidLoads() || wouldBurdenStores(),
         catalog.version(),
         hasData(catalog),
         host.copies.isAwaited(),
         host.views.isFilling(),
         replayed());
+  }
+
+  /** After a first load, all gateways have their lull at the same time. */
+  private boolean wouldBurdenStores() {
+    return host.copies.isOneOfMany() && host.copies.status().bytes() == 0;
   }
 
   private Catalog catalog() {
