@@ -21,7 +21,7 @@ The last row gives 0.5.0's shards 32; 150 at 2,000 queries a second and 37; 170 
 
 - **Rounds are no longer the tail.** The slowest hundredth make three. Capping every query at six had gained only 2 ms, and whole stores in place of parts 1.
 - **A head start** runs the query on the last catalog while its snapshot is taken, [as 0.1.0 did](scale.md#a-head-start-kept). It gains 3 to 10 ms, closes the gap in no row, and was not built.
-@ALL@
+- **Nor would all remedies together do.** For the last two rows, drivers on quiet hosts give 64 to 66 and 93 to 112. Sending nothing to a gateway that loses over 12% gives 58 to 63 and 87 to 112. With quick holders preferred and a head start as well, it is 52 to 58 and 84 to 92.
 
 ## A part of real size
 

@@ -433,7 +433,13 @@ final class CopyMaintenance implements AutoCloseable {
     Kept worn = urgent ? null : held.current();
     long mostWornBytes =
         worn == null ? Long.MAX_VALUE : requireNonNull(worn.copy().tables()).wornBytes() / 2;
-    PeerCopies peers = new PeerCopies(network, copyLender, kept.copy(), mostWornBytes, () -> worn != null && worn.equals(held.current()));
+    PeerCopies peers =
+        new PeerCopies(
+            network,
+            copyLender,
+            kept.copy(),
+            mostWornBytes,
+            () -> worn != null && worn.equals(held.current()));
     boolean isLong = profile.isPart() ? expectedBytes >= LEAST_SHARED_PART_BYTES : isLarge(catalog);
     boolean shares = isLong && catalog.level() >= Release.THIRD_LEVEL;
     Founding founding =

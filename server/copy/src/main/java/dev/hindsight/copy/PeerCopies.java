@@ -1,6 +1,5 @@
 package dev.hindsight.copy;
 
-import java.util.function.BooleanSupplier;
 import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.memory.Image;
 import dev.hindsight.core.Decoder;
@@ -11,6 +10,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,12 @@ final class PeerCopies {
   /**
    * @param canWait whether a copy of the same scope serves meanwhile
    */
-  PeerCopies(Network network, CopyLender copyLender, Copy copy, long mostWornBytes, BooleanSupplier canWait) {
+  PeerCopies(
+      Network network,
+      CopyLender copyLender,
+      Copy copy,
+      long mostWornBytes,
+      BooleanSupplier canWait) {
     this.canWait = canWait;
     this.network = network;
     this.copyLender = copyLender;
@@ -73,7 +78,8 @@ final class PeerCopies {
 
   private void rest() {
     if (canWait.getAsBoolean()) {
-      long bytesPerSecond = LEISURELY_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors();
+      long bytesPerSecond =
+          LEISURELY_BYTES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors();
       Fiber.sleepNanos(TimeUnit.SECONDS.toNanos(LentImage.CHUNK_BYTES) / bytesPerSecond);
     }
   }

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway;
 
-import dev.hindsight.query.plan.Coverage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.copy.CopySettings;
@@ -73,7 +72,9 @@ final class ReplayServer implements ReplayTarget {
     learner = Learner.startAlone(engine, network, network.loops(), ledger::snapshot);
     Demands demands = new Demands();
     QueryRunner any = new OutageGate(learner);
-    runner = new WithinCopiedStores(sparesStores ? new OnlyIfCovered(any, demands) : any, settings.copies());
+    runner =
+        new WithinCopiedStores(
+            sparesStores ? new OnlyIfCovered(any, demands) : any, settings.copies());
     ResultCache results = new ResultCache(runner, settings.copies()::uncopiedStores);
     results.reportHitsTo(learner::countCached);
     Views views = new Views(results, engine, learner::predictedMicros, ViewSettings.DEFAULT);

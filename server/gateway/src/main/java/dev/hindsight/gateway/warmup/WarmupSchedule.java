@@ -41,8 +41,8 @@ final class WarmupSchedule {
    * A gateway at one moment.
    *
    * @param requests the real ones so far
-   * @param working whether a real query or update is running here, or the stores have no time
-   *     for replays
+   * @param working whether a real query or update is running here, or the stores have no time for
+   *     replays
    * @param version the newest that it has heard of
    * @param hasData whether the cluster has enough to be more than a trial
    * @param awaitsCopy whether a serving copy is on its way
