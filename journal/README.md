@@ -14,7 +14,8 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Analyses](analyses.md) | Groups count objects from the index, ranges and first rows go by value, and idle cores share a long scan. |
 | [Views](views.md) | A view fills one partition for each constant that is asked for, and follows writes by running its subquery for the changed values of one variable. Three gateways own each shape. |
 | [Swapping tables](swapping-tables.md) | A compact copy is built from the segments that replicas already have, and then changed in place. |
-| [A cheaper build, shared among gateways](sharing-a-build.md) | The builder deals ranges of terms and slices of tables to the other holders. A first copy follows the load. |
+| [A cheaper build, shared among gateways](sharing-a-build.md) | The builder deals ranges of terms and slices of tables to the other holders. |
+| [Builds at half the cost, and none during a load](copies-and-loads.md) | Readers announce what they will fetch, and shards merge without branches. A first copy is built once no gateway has a load. |
 | [Large copies](large-copies.md) | A copy needs no disk, a build waits for no segment in turn, and loads' terms are packed. |
 | [A slow reader beside a fold](slow-readers.md) | Replaced chunks do not end a copy. Folds and loads pause while readers hold too many. |
 | [Paging](paging.md) | Where not all data fits, groups degrade more gently than paging from disk. |

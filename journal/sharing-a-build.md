@@ -43,6 +43,8 @@ Each helper works out for itself which terms a partial copy uses, which reads th
 
 ## During the load
 
+*This was [taken out again](copies-and-loads.md#no-build-during-a-load).*
+
 Merging each load into a copy before it commits would make loads wait. So a gateway without queries takes a load in after its commit. The gateways share the work of loading, but each would merge everything, so only up to three follow.
 
 The first version left that copy in service unless a quarter of it was new terms, which at 10 million edges it was not quite. Nearly all of its ids were then out of order for good. A copy that was begun amid loads is now rebuilt once they end, beside itself.
