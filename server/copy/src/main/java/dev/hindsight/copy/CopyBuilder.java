@@ -1,5 +1,6 @@
 package dev.hindsight.copy;
 
+import dev.hindsight.core.Time;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
@@ -39,6 +40,14 @@ final class CopyBuilder {
 
   /** Adding a store later costs more, so a failure is first tried again. */
   private static final int ATTEMPTS = 3;
+
+  /**
+   * A store that is catching up, as after a load or a restart, is waited for about as long as the
+   * build will take. Every holder would otherwise fetch it for itself, with its ids out of order.
+   */
+  private static final long PATIENCE_NANOS_PER_BYTE = 40;
+
+  private static final long MOST_PATIENCE_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   /** A build takes up to a fifth more than its result. */
   static final double BUILDING_OVERHEAD = 1.2;
@@ -133,10 +142,12 @@ final class CopyBuilder {
   /** Builds the tables from all stores that answer. The others are left lagging. */
   private void merge(boolean urgent, long expectedBytes, List<String> helping) {
     merging = true;
+    long dueNanos =
+        Time.nanos() + Math.min(MOST_PATIENCE_NANOS, expectedBytes * PATIENCE_NANOS_PER_BYTE);
     try (BorrowedSegments segments =
         new BorrowedSegments(network, BuildThreads.ofBuild(), expectedBytes, copy::checkOpen)) {
       List<Lent> answered =
-          all(lagging(), store -> insist(segments, store)).stream()
+          all(lagging(), store -> insist(segments, store, dueNanos)).stream()
               .flatMap(Optional::stream)
               .toList();
       List<Part> parts = answered.stream().flatMap(store -> store.parts.stream()).toList();
@@ -202,13 +213,14 @@ final class CopyBuilder {
     return BlockingWork.all(threads, items, work);
   }
 
-  private Optional<Lent> insist(BorrowedSegments segments, int store) {
+  private Optional<Lent> insist(BorrowedSegments segments, int store, long dueNanos) {
     for (int attempt = 0; attempt < ATTEMPTS && !copy.hasEnded(); attempt++) {
       try {
         Fiber.sleepNanos(attempt * RETRY_NANOS);
         return Optional.of(borrow(segments, store, lacking(store, null)));
       } catch (HindsightException failure) {
-        LOG.debug("Store {} lent no segments: {}", store, failure.getMessage());
+        LOG.info("Store {} lent no segments: {}", store, failure.getMessage());
+        awaitCatchingUp(store, dueNanos);
       }
     }
     if (pool.isServedByAnother(copy, store)) {
@@ -216,6 +228,18 @@ final class CopyBuilder {
     }
     copy.checkOpen();
     return Optional.empty();
+  }
+
+  private void awaitCatchingUp(int store, long dueNanos) {
+    ReplicaClient replicas = new ReplicaClient(network);
+    Catalog catalog = copy.heard();
+    for (Shard shard : copy.shardsOf(catalog.layout(), store)) {
+      while (Time.nanos() - dueNanos < 0
+          && !copy.hasEnded()
+          && replicas.isCatchingUp(shard, catalog.lastCommit(shard.id()))) {
+        Fiber.sleepNanos(RETRY_NANOS);
+      }
+    }
   }
 
   private Lent borrow(BorrowedSegments segments, int store, Predicate<Term> wanted) {

@@ -91,6 +91,28 @@ final class ReplicaClient {
         });
   }
 
+  /**
+   * Whether no replica has applied a commit, but one is there that is opening or catching up. It
+   * asks those that are not silent.
+   */
+  boolean isCatchingUp(Shard shard, long commit) {
+    boolean isComing = false;
+    for (String node : shard.nodes()) {
+      try {
+        Turn turn = new Turn(network, node, false);
+        if (new Decoder(ask(turn, shard, new ReplicaRequest.Probe())).number() >= commit) {
+          return false;
+        }
+        isComing = true;
+      } catch (HindsightException failure) {
+        isComing |= failure.code() == ErrorCode.NOT_READY;
+      } catch (Silent _) {
+        // It may be gone for good.
+      }
+    }
+    return isComing;
+  }
+
   private byte[] ask(Turn turn, Shard shard, ReplicaRequest request) {
     return turn.await(
         network.call(turn.node, Service.REPLICA, request.encode(shard.id()), ANSWER_MILLIS));

@@ -1,5 +1,10 @@
 package dev.hindsight.copy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.hindsight.core.Encoder;
+import java.util.HashMap;
+import java.util.Map;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.hindsight.catalog.Shard;
@@ -20,6 +25,7 @@ class ReplicaClientTest {
           0, 0, 0, Shard.KEY_COUNT, List.of("a", "b"), List.of(), 0, Shard.NO_PARENT, 0, false);
 
   private final Set<String> silent = new HashSet<>();
+  private final Map<String, String> states = new HashMap<>();
   private final List<String> asked = new ArrayList<>();
   private final Network network =
       new Network() {
@@ -31,7 +37,14 @@ class ReplicaClientTest {
         @Override
         public CompletableFuture<byte[]> call(
             String node, Service service, byte[] request, long timeoutMillis) {
-          throw new UnsupportedOperationException();
+          return switch (states.get(node)) {
+            case "opening" -> failed(ErrorCode.NOT_READY);
+            case "dead" -> failed(ErrorCode.NODE_UNREACHABLE);
+            case "paused" -> new CompletableFuture<>();
+            case String applied ->
+                CompletableFuture.completedFuture(
+                    new Encoder().number(Long.parseLong(applied)).toBytes());
+          };
         }
 
         @Override
@@ -77,5 +90,19 @@ class ReplicaClientTest {
           });
       assertEquals(List.of("b", "a"), asked);
     }
+  }
+
+  private static CompletableFuture<byte[]> failed(ErrorCode code) {
+    return CompletableFuture.failedFuture(new HindsightException(code, "no answer"));
+  }
+
+  /** A number is the commit that a replica has applied, and commit 5 is wanted. */
+  @ParameterizedTest
+  @CsvSource({"4, dead, true", "paused, opening, true", "4, 5, false", "dead, paused, false"})
+  void aShardIsWorthWaitingForOnlyWhileItCatchesUp(String a, String b, boolean expected) {
+    states.putAll(Map.of("a", a, "b", b));
+    states.keySet().stream().filter(node -> states.get(node).equals("paused")).forEach(silent::add);
+
+    assertEquals(expected, new ReplicaClient(network).isCatchingUp(SHARD, 5));
   }
 }
