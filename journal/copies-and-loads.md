@@ -43,6 +43,10 @@ The steps were written together. This is what each took in the profile, in ns a 
 
 **Which terms are used.** The replica now works that out from its own disk, once for all gateways of a build, and sends a bitmap whose empty and full blocks take a byte. In the third case each gateway had fetched 93 MiB for it, of 512 in all.
 
+**A real gateway gains less.** At 150 million edges, two nodes that had just started took 57, 58 and 62 s of CPU time, against 115 for 0.5.0. **That is a half, and the aim was a third.** In a profile of 54 s the build's own threads took 33, lending and sockets 7, the compilers 5, and the nodes' other work 7. What is left of the build is flat again, but for the cache misses of the ids, at a seventh.
+
+**A store that is catching up** was given 0.6 s. Just after a restart, two fifths of that copy were therefore left out, and then fetched like a load, by each holder and with ids out of order. A build now waits for such a store about as long as it will take itself.
+
 **Store tables** share their builds too. That gain was not measured: it needs several machines.
 
 [Helpers had never written a table's last slice](bugs/helpers-left-every-shared-build.md), and left the build when they were given one.
