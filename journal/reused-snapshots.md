@@ -16,3 +16,20 @@ A round that begins after a majority knows a version returns at least that versi
 - **Only `/sparql`, `/update` and `/api` reuse.** The change stream and `version=` are given versions that another gateway has shown, so they take a round when they need one. The lease of a primary with a standby counts a reused snapshot as 250 ms old.
 
 `SnapshotReuseTest` cuts off a reader that has just renewed its snapshot, and `hindsight faults --features reuse` switches the setting under load.
+
+## On 48 machines
+
+Steps of 15 s at 15,000 a second, on [very uneven hosts](direct-rounds.md#the-run-on-48-machines). The setting was changed four times under that load, and no answer was wrong or stale. Times are in ms.
+
+| Between the gateways and the members | Reuse | Queries' p50; p99 | Refused | Writes' p50 |
+|---|---|---|---|---|
+| 2 | Off | 11.9; 76 | Next to none | 69 |
+| 2 | 50 | 4.4, 5.7, 19.7; 259, 40, 279 | Up to 0.5% | 118 to 140 |
+| 80 | Off | 184; 522 of those answered | 18% | 713 |
+| 80, through relays | Off | 219; 610 of those answered | 23% | 737 |
+| 80 | 200 | 6.3, 5.8; 232, 204 | 0.2%, then none | 631 to 655 |
+
+The three steps with 50 each had another rule for choosing gateways, and the drivers' own hosts set most of their tails. So the option gains about 6 ms at the median nearby, and is what makes a distant gateway usable at this rate.
+
+The distance was added to a running cluster. Direct rounds then took longer than the nodes' patience, which goes by the quickest round that each has had, so most rounds of the row for 80 went through relays too. A gateway that starts far away was not measured.
+With three rounds out at most, a distant gateway also waits up to a third of a round trip for the next. That leaves little slack in a reuse of 200, which is a likely cause of its p99.
