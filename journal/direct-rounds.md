@@ -15,7 +15,7 @@ Without a clock the round cannot go, since a gateway that is cut off cannot tell
 4. A direct round that takes 100 ms longer than three of the quickest is raced by one through a relay, and the node then stays away for 1 to 64 s (`RoundRouter`). That limit does not follow the usual round, so members that are slow for everybody [get less work](ledger-under-load.md).
 5. Two of the four are asked for the feed's tail, so that any three answers include one.
 6. A member that fails, or owes a node four answers, is asked last.
-7. Large members allow a round every 3 ms, where small ones and relays allow one every 6.
+7. A member or relay with four cores allows a round every 3 ms, and a smaller one every 6.
 
 ## The run on 48 machines
 
@@ -39,7 +39,7 @@ A patch that was never committed switched variants while it ran, and timed each 
 | Members | 6, 12, 15, 21 and 54% |
 | Drivers | 8 to 10% |
 
-- **In 15 of the 20 half minutes the p99 was 44 to 67.** The three worst gateways still got 150 to 270 queries a second, where the best got 540, and their own p99 was 54 to over 200. That is 4% of the traffic. Each of a driver's loops has about 25 requests in hand for 37 gateways, so a slow gateway often has none, and ties with the quick ones.
+- **In 15 of the 20 half minutes the p99 was 44 to 67.** The three worst gateways still got 150 to 270 queries a second, where the best got 540, and their waits for a snapshot had a p99 of 54 to over 200. That is 4% of the traffic. Each of a driver's loops has about 25 requests in hand for 37 gateways, so a slow gateway often has none, and ties with the quick ones.
 - **All copies wore out and were rebuilt during the run,** about 13 minutes after they first served. That took 94 to 120 s. While the new copy was passed round, the p99 was 204, and nearly all refusals fell there. The wear is a quarter of a copy's size, so a copy of 300 million edges should last five times as long.
 - One minute, just before that rebuild, had 108 and 146. We did not find why.
 - In the last half minute three members lost half of their cores at once, and the p50 was 25. Asking one more hides one slow member, and the fifth replaces another, but no choice hides three.
@@ -100,7 +100,7 @@ Each ran on a machine of eight cores, and got its full rate from its first secon
 
 | | Result |
 |---|---|
-| One HAProxy or one nginx, at 15,000 a second | **Both collapsed.** So did HAProxy with `maxconn 32`, with small buffers, and without its inner hop. |
+| One HAProxy or one nginx, at 15,000 a second | **Both collapsed.** So did HAProxy with `maxconn 32` for each gateway. |
 | Three HAProxy, as supplied, at 5,000 each | The one on a good host had a p50 of 16 to 18 and a p99 of 104 to 112, and was half busy. One that lost 20% answered everything, with a p50 of 800. One that lost 60% gave no result. |
 | Three nginx, as it was | p99 152 and 219 on the good host, and 1,200 to 2,500 on the others. Two requests failed. |
 | Three nginx, with a shared `zone` and more idle connections (kept) | p99 71 and 109 on the good host, and 100 to 1,300 on the others. None failed. |
@@ -113,6 +113,10 @@ The storm is on the other side: a driver with a backlog sends requests that have
 - `bench load --part` began each part at the first gateway, so a few took all loads, and 60 million edges took over three minutes. Parts now begin at different gateways; that has not been timed.
 - One driver began its queries while two others were still loading, and had 69 answers with too few rows in its first four seconds.
 - The simulation's storms did not catch a planted round that takes two of four answers for a majority, since the leader's news nearly always reaches every member. `ReadRoundTest` does.
+
+## The fault checker
+
+`hindsight faults --features rounds --relays 3 --seed 6701` first ran on three cores that others' builds were also using. No answer was wrong, but ten refusals took over a second, and those that it listed came before the first fault. The same command kept every promise on a machine of eight idle cores, and so did seed 6702 with `reuse`, tokens and rights.
 
 ## For a run on 1,000 machines
 
