@@ -117,6 +117,7 @@ The storm is on the other side: a driver with a backlog sends requests that have
 ## The fault checker
 
 `hindsight faults --features rounds --relays 3 --seed 6701` first ran on three cores that others' builds were also using. No answer was wrong, but ten refusals took over a second, and those that it listed came before the first fault. The same command kept every promise on a machine of eight idle cores, and so did seed 6702 with `reuse`, tokens and rights.
+An upgrade from 0.5.0 with relays (seed 6703, on the crowded cores) had one such refusal, of 1.2 s, while every node still ran 0.5.0. It kept the other promises. The simulation passed 300 further storms with both routes.
 
 ## For a run on 1,000 machines
 
