@@ -47,12 +47,26 @@ public record Aggregate(
     VAR_SAMP,
     VAR_POP,
     MEDIAN,
-    MODE
+    MODE,
+
+    /** For plans alone: a sum that has not been rounded yet. It needs cluster level 3. */
+    PARTIAL_SUM,
+
+    /** For plans alone: the sum of such sums. */
+    SUM_OF_PARTS
   }
 
   /** Whether it can take a value many times as quickly as once, and in any order. */
   public boolean takesCounts() {
-    return ignoresRepeats() || kind == Kind.COUNT || kind == Kind.SUM || kind == Kind.AVG;
+    return ignoresRepeats() || kind == Kind.COUNT || adds();
+  }
+
+  /** Whether it is a sum or a mean. */
+  public boolean adds() {
+    return kind == Kind.SUM
+        || kind == Kind.AVG
+        || kind == Kind.PARTIAL_SUM
+        || kind == Kind.SUM_OF_PARTS;
   }
 
   /** Whether a value that comes again leaves the result as it is. */

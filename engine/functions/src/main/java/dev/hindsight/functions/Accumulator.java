@@ -34,7 +34,7 @@ public interface Accumulator {
             () -> Fold.of(aggregate));
     Aggregate.Kind kind = aggregate.kind();
     return switch (kind) {
-      case SUM, AVG -> new SumAccumulator(argument, folds, kind == Aggregate.Kind.AVG);
+      case SUM, AVG, PARTIAL_SUM, SUM_OF_PARTS -> new SumAccumulator(argument, folds, kind);
       case MIN, MAX, SAMPLE ->
           argument instanceof Formula.Column column
               ? new ExtremeAccumulator(column, folds, kind == Aggregate.Kind.MIN)

@@ -8,6 +8,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.math.BigDecimal;
+import java.util.Base64;
 import java.util.Comparator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +38,7 @@ interface Fold {
 
   static Fold of(Aggregate aggregate) {
     return switch (aggregate.kind()) {
-      case SUM -> new Sum(false);
-      case AVG -> new Sum(true);
+      case SUM, AVG, PARTIAL_SUM, SUM_OF_PARTS -> new Sum(aggregate.kind());
       case MIN -> new Extreme(true);
       case MAX, SAMPLE -> new Extreme(false);
       case GROUP_CONCAT -> new Concatenation(aggregate.separator());
@@ -89,19 +89,26 @@ interface Fold {
 
   /** Adds exactly and rounds once, since rounding at each step would depend on the order. */
   final class Sum implements Repeating {
-    private final boolean average;
+    /** The datatype of a partial sum of floats or doubles, whose text is its state in Base64. */
+    private static final String PART = "urn:hindsight:partial-sum";
+
+    private final Aggregate.Kind kind;
     private Numeric.Type type = Numeric.Type.INTEGER;
     private BigDecimal finite = BigDecimal.ZERO;
     private double infinite;
     private long count;
     private boolean failed;
 
-    Sum(boolean average) {
-      this.average = average;
+    Sum(Aggregate.Kind kind) {
+      this.kind = kind;
     }
 
     @Override
     public void add(@Nullable Term value, long times) {
+      if (kind == Aggregate.Kind.SUM_OF_PARTS && value != null && PART.equals(value.datatype())) {
+        absorb(new Decoder(Base64.getDecoder().decode(value.text())), times);
+        return;
+      }
       Numeric number = value == null ? null : Numeric.of(value);
       if (number == null) {
         failed = true;
@@ -126,7 +133,18 @@ interface Fold {
 
     @Override
     public @Nullable Term result() {
-      return failed ? null : resultOf(type, finite, infinite, average ? count : 0);
+      if (failed) {
+        return null;
+      }
+      if (kind == Aggregate.Kind.PARTIAL_SUM && !type.isExact()) {
+        // Every replica must give the very same text.
+        finite = finite.stripTrailingZeros();
+        infinite = Double.isNaN(infinite) ? Double.NaN : infinite;
+        Encoder state = new Encoder();
+        write(state);
+        return Term.typed(Base64.getEncoder().encodeToString(state.toBytes()), PART);
+      }
+      return resultOf(type, finite, infinite, kind == Aggregate.Kind.AVG ? count : 0);
     }
 
     /** The sum, divided by a count unless that is 0. */
@@ -156,10 +174,14 @@ interface Fold {
 
     @Override
     public void absorb(Decoder in) {
+      absorb(in, 1);
+    }
+
+    private void absorb(Decoder in, long times) {
       type = type.widest(in.oneOf(Numeric.Type.values()));
-      finite = finite.add(new BigDecimal(in.string()));
+      finite = finite.add(new BigDecimal(in.string()).multiply(BigDecimal.valueOf(times)));
       infinite += in.real();
-      count += in.number();
+      count += in.number() * times;
       failed |= in.bool();
     }
 

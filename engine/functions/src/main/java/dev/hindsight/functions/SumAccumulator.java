@@ -1,5 +1,6 @@
 package dev.hindsight.functions;
 
+import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.core.Term;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class SumAccumulator extends ScalarAccumulator {
   private static final int BYTES_PER_GROUP = 34;
 
+  private final Aggregate.Kind kind;
   private final boolean average;
 
   // By group. Floats and doubles are summed apart from the exact numbers, as a pair of high and low
@@ -22,9 +24,10 @@ final class SumAccumulator extends ScalarAccumulator {
   private byte[] scales = {};
   private double[] reals = {};
 
-  SumAccumulator(Formula argument, FoldAccumulator rest, boolean average) {
+  SumAccumulator(Formula argument, FoldAccumulator rest, Aggregate.Kind kind) {
     super(argument, rest);
-    this.average = average;
+    this.kind = kind;
+    average = kind == Aggregate.Kind.AVG;
   }
 
   @Override
@@ -196,7 +199,7 @@ final class SumAccumulator extends ScalarAccumulator {
     if (mean != null) {
       return scope.terms().intern(mean);
     }
-    Fold fold = new Fold.Sum(average);
+    Fold fold = new Fold.Sum(kind);
     handOver(scope, group, fold);
     return FoldAccumulator.result(scope, fold);
   }

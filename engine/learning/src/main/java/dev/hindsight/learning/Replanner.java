@@ -5,6 +5,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.SeenJoins;
 import dev.hindsight.query.plan.ShapeClass;
 import dev.hindsight.query.run.PreparedPlan;
 import java.util.Comparator;
@@ -137,7 +138,7 @@ final class Replanner {
     model =
         (model == null ? selector.beliefs(knownClass) : model)
             .given(CardinalityModel.observed(plan, run));
-    Estimates estimates = model.likeliest();
+    Estimates estimates = new SeenJoins(model.likeliest(), plan.choices(), run.rowsOut());
     Catalog catalog = query.catalog();
     Choices current = knownClass.cost(catalog, estimates, plan.choices());
     Choices best =
@@ -148,7 +149,12 @@ final class Replanner {
             .orElseThrow();
     double margin =
         ShapeClass.isOnCopy(knownClass.shapeClass()) ? SWITCH_MARGIN_ON_COPY : SWITCH_MARGIN;
-    return price(best) * margin < price(current) - run.work().micros() ? best : current;
+    // A model that makes too little of the work in hand will make too little of another plan's.
+    double optimism = run.work().micros() / Math.max(1, current.costMicros());
+    return Math.max(price(best), optimism * best.costMicros()) * margin
+            < price(current) - run.work().micros()
+        ? best
+        : current;
   }
 
   private double price(Choices choices) {

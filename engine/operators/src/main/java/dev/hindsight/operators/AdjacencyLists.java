@@ -112,7 +112,7 @@ final class AdjacencyLists {
     // A key that fills a block is looked up alone.
     int end = endRow - row >= PREPARED / 2 ? row + 1 : size;
     preparedTo = Math.min(end, row + PREPARED);
-    isBlockPrepared = run.readsStretches();
+    isBlockPrepared = run.seesPlainLists();
     if (isBlockPrepared) {
       cursor.prepare(ids, keyPlace == 0 ? keys : null, keyPlace == 2 ? keys : null, row, end);
     } else {

@@ -117,7 +117,7 @@ public final class ColumnReader {
     int[] firstIds = new int[sizes.length];
     int[][] knownIds = new int[sizes.length][];
     resolveEntries(run, firstIds, knownIds);
-    Unknown unknown = new Unknown();
+    Unknown unknown = new Unknown(knownIds);
     for (int i = firstColumn; i < starts.length; i++) {
       int[] column = into[i];
       cells(i, column, from);
@@ -128,10 +128,13 @@ public final class ColumnReader {
         int[] known = knownIds[entry];
         if (known == null) {
           column[row] = firstIds[entry] + number;
-        } else if (number < known.length && known[number] != Terms.UNBOUND) {
-          column[row] = known[number];
-        } else {
+          continue;
+        }
+        int id = number < known.length ? known[number] : Terms.UNBOUND;
+        if (id == Terms.UNBOUND) {
           unknown.add(i, row);
+        } else {
+          column[row] = id == TermCodes.LACKING ? unknown.unsorted(run, entry, number) : id;
         }
       }
       Fiber.maybeYield();
@@ -176,8 +179,37 @@ public final class ColumnReader {
 
   /** The cells whose terms must be spelt out, and looked up. */
   private final class Unknown {
+    final int[][] knownIds;
     int[] places = NO_IDS;
     int count;
+
+    /**
+     * By entry, once a member is known to be unsorted: room to spell it, and its strangers' ids.
+     */
+    byte[][] texts = {};
+
+    int[] strangers = NO_IDS;
+
+    Unknown(int[][] knownIds) {
+      this.knownIds = knownIds;
+    }
+
+    /** The id of a member that the run's sorted terms are known to lack. */
+    int unsorted(ShardRun run, int entry, int number) {
+      if (texts.length == 0) {
+        texts = new byte[sizes.length][];
+        strangers = new int[sizes.length];
+      }
+      int length = lengths[entry];
+      if (texts[entry] == null) {
+        texts[entry] = Arrays.copyOfRange(array, offsets[entry], offsets[entry] + length);
+        strangers[entry] = run.strangersOfSeries(array, offsets[entry], length);
+      }
+      byte[] text = texts[entry];
+      Series.spell(text, length, Series.digits(text, 0, length), number);
+      int first = strangers[entry];
+      return run.internUnsorted(text, length, first == Terms.UNBOUND ? first : first + number);
+    }
 
     void add(int column, int row) {
       if (2 * count == places.length) {
@@ -208,6 +240,7 @@ public final class ColumnReader {
       Slice slice = new Slice();
       int[] found = new int[size];
       int[] spelt = new int[size];
+      int sorted = run.sortedIds();
       for (int at = 0; at < size; at++) {
         int entry = entryOf(cells[from + at]);
         found[at] = text.size();
@@ -220,6 +253,11 @@ public final class ColumnReader {
       for (int at = 0, offset = 0; at < size; offset += spelt[at++]) {
         ids[from + at] = found[at];
         run.codes().note(found[at], slice.set(text.array(), offset, spelt[at]));
+        int[] known = knownIds[entryOf(cells[from + at])];
+        // A gateway keeps no trace of the terms that stores have sent it.
+        if (known.length > 0 && (found[at] < 0 || found[at] > sorted) && !run.asksStores()) {
+          known[cells[from + at] & Series.NUMBER_MASK] = TermCodes.LACKING;
+        }
       }
       Encoder.SPARES.giveBack(text);
     }

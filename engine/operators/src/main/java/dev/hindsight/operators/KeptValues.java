@@ -14,8 +14,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link TermValues} and {@link TermCodes} of each dictionary, for as long as that is in use
- * and memory allows.
+ * The {@link TermValues}, {@link TermCodes} and {@link FilterVerdicts} of each dictionary, for as
+ * long as that is in use and memory allows.
  */
 final class KeptValues implements MemoryAccount.Cache {
   static final KeptValues PROCESS = new KeptValues(MemoryAccount.PROCESS);
@@ -55,6 +55,10 @@ final class KeptValues implements MemoryAccount.Cache {
     return kept(dictionary, terms).codes;
   }
 
+  FilterVerdicts.Recent verdictsOf(SortedTerms dictionary, Terms terms) {
+    return kept(dictionary, terms).verdicts;
+  }
+
   private Kept kept(SortedTerms dictionary, Terms terms) {
     if (full && Time.nanos() - shedNanos > LEAST_LIFE_NANOS) {
       shed(bytes());
@@ -90,6 +94,7 @@ final class KeptValues implements MemoryAccount.Cache {
   private final class Kept {
     final TermValues values;
     final TermCodes codes;
+    final FilterVerdicts.Recent verdicts;
 
     private final WeakReference<SortedTerms> dictionary;
     private long ownBytes;
@@ -99,6 +104,7 @@ final class KeptValues implements MemoryAccount.Cache {
       dictionary = new WeakReference<>(of);
       values = new TermValues(terms, this::mayGrow);
       codes = new TermCodes(of.count(), this::mayGrow);
+      verdicts = new FilterVerdicts.Recent(of.count(), this::mayGrow);
     }
 
     private boolean mayGrow(long more) {

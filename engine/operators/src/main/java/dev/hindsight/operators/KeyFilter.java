@@ -65,9 +65,15 @@ public final class KeyFilter {
   }
 
   public boolean mayHold(long hash) {
+    return verdict(hash) == 1;
+  }
+
+  /** 1 if it {@link #mayHold} a key, and otherwise 0. */
+  public int verdict(long hash) {
     int at = pair(hash);
     long bits = hash * 0x9E3779B97F4A7C15L;
-    return ((mask(bits >>> 4) & ~words[at]) | (mask(bits >>> 34) & ~words[at + 1])) == 0;
+    long missing = (mask(bits >>> 4) & ~words[at]) | (mask(bits >>> 34) & ~words[at + 1]);
+    return (int) (~(missing | -missing) >>> 63);
   }
 
   public byte[] toBytes() {

@@ -1,7 +1,10 @@
 package dev.hindsight.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.Terms;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +16,7 @@ public final class KeyedRows {
   /** A key's set of values has this many cells for each, so most misses end at the first. */
   private static final int CELLS_PER_VALUE = 3;
 
+  private static final int SPARSE_CELLS_PER_VALUE = 16;
   private static final int LEAST_SCATTERED = 16;
   private static final int MOST_BATCHES = 4;
 
@@ -59,66 +63,140 @@ public final class KeyedRows {
    * Adds all the rows of the keys that are new up to a last one, and says how many it kept.
    *
    * @param rows the keys' numbers, and then their columns. They may be changed.
+   * @param sourceEnds the row after the last of each store or shard. The last is their number.
+   * @param dropsRepeats whether a row that several sources gave is to be kept once
    */
-  public int add(int[][] rows, int count, int lastKey, boolean dropsRepeats) {
+  public int add(int[][] rows, int[] sourceEnds, int lastKey, boolean dropsRepeats) {
     int first = size();
+    int count = sourceEnds.length == 0 ? 0 : sourceEnds[sourceEnds.length - 1];
     int[] numbers = rows[0];
     if (ends.length <= lastKey) {
       ends = Arrays.copyOf(ends, Math.max(lastKey + 1, 2 * ends.length));
     }
-    for (int row = 0; row < count; row++) {
-      ends[numbers[row]]++;
+    int[] own = ends;
+    // Rows come in runs of one key, which move as a whole.
+    int[] starts = new int[count + 1];
+    int runs = findRuns(numbers, sourceEnds, starts);
+    BitSet mixed = new BitSet();
+    for (int run = 0; run < runs; run++) {
+      int key = numbers[starts[run]];
+      if (dropsRepeats && own[key] != 0) {
+        mixed.set(key);
+      }
+      own[key] += starts[run + 1] - starts[run];
     }
     for (int key = keys + 1, start = first; key <= lastKey; key++) {
-      start += ends[key];
-      ends[key] = start - ends[key];
+      start += own[key];
+      own[key] = start - own[key];
     }
-    // Each key's start moves on to its end, and each row's key gives way to its place.
-    for (int row = 0; row < count; row++) {
-      numbers[row] = ends[numbers[row]]++;
+    // Each key's start moves on to its end, and the runs' places take the place of the numbers.
+    for (int run = 0; run < runs; run++) {
+      int key = numbers[starts[run]];
+      numbers[run] = own[key];
+      own[key] += starts[run + 1] - starts[run];
     }
     for (int i = 0; i < columns.length; i++) {
       if (columns[i].length < first + count) {
         columns[i] = Arrays.copyOf(columns[i], Math.max(first + count, 2 * first));
       }
-      int[] from = rows[i + 1];
-      int[] to = columns[i];
-      for (int row = 0; row < count; row++) {
-        to[numbers[row]] = from[row];
-      }
+      moveRuns(rows[i + 1], starts, runs, columns[i], numbers);
     }
-    if (dropsRepeats) {
-      dropRepeats(lastKey);
+    if (!mixed.isEmpty()) {
+      dropRepeats(lastKey, mixed);
     }
     keys = lastKey;
     return size() - first;
   }
 
-  /** One table serves all keys in turn, since it takes the rows of earlier ones for empty cells. */
-  private void dropRepeats(int lastKey) {
+  /** Writes where each run of one key and one source starts and the last ends, and counts them. */
+  private static int findRuns(int[] numbers, int[] sourceEnds, int[] starts) {
+    int runs = 0;
+    int row = 0;
+    for (int end : sourceEnds) {
+      for (int last = 0; row < end; last = numbers[row++]) {
+        starts[runs] = row;
+        runs += -(numbers[row] ^ last) >>> 31;
+      }
+    }
+    starts[runs] = row;
+    return runs;
+  }
+
+  private static void moveRuns(int[] from, int[] starts, int runs, int[] to, int[] places) {
+    for (int run = 0; run < runs; run++) {
+      int length = starts[run + 1] - starts[run];
+      if (length == 1) {
+        to[places[run]] = from[starts[run]];
+      } else {
+        System.arraycopy(from, starts[run], to, places[run], length);
+      }
+    }
+  }
+
+  /**
+   * Only a key with several runs can have repeats. One table serves all keys in turn, since it
+   * takes the rows of earlier ones for empty cells.
+   */
+  private void dropRepeats(int lastKey, BitSet mixed) {
     int[] table = {};
     int kept = size();
     for (int key = keys + 1, row = kept; key <= lastKey; key++) {
-      int start = kept;
       int end = ends[key];
-      int cells = CELLS_PER_VALUE * (end - row);
-      table = table.length < cells ? new int[Math.max(cells, 2 * table.length)] : table;
-      for (; row < end; row++) {
-        int hash = 0;
-        for (int[] column : columns) {
-          column[kept] = column[row];
-          hash = 31 * spread(hash) + column[row];
+      if (mixed.get(key)) {
+        int cells = CELLS_PER_VALUE * (end - row);
+        table = table.length < cells ? new int[Math.max(2 * cells, 2 * table.length)] : table;
+        kept =
+            columns.length == 1
+                ? keepNewValues(columns[0], row, end, kept, table)
+                : keepNewRows(row, end, kept, table);
+      } else {
+        for (int i = 0; kept < row && i < columns.length; i++) {
+          System.arraycopy(columns[i], row, columns[i], kept, end - row);
         }
-        int cell = cellOf(hash, cells);
-        while (table[cell] > start && !areEqual(table[cell] - 1, kept)) {
-          cell = cell + 1 == cells ? 0 : cell + 1;
-        }
-        if (table[cell] <= start) {
-          table[cell] = ++kept;
-        }
+        kept += end - row;
       }
+      row = end;
       ends[key] = kept;
     }
+  }
+
+  /** Moves the distinct rows of a range to a start, and returns the place after the last. */
+  private int keepNewRows(int from, int to, int start, int[] table) {
+    int cells = CELLS_PER_VALUE * (to - from);
+    int kept = start;
+    for (int row = from; row < to; row++) {
+      int hash = 0;
+      for (int[] column : columns) {
+        column[kept] = column[row];
+        hash = 31 * spread(hash) + column[row];
+      }
+      int cell = cellOf(hash, cells);
+      while (table[cell] > start && !areEqual(table[cell] - 1, kept)) {
+        cell = cell + 1 == cells ? 0 : cell + 1;
+      }
+      if (table[cell] <= start) {
+        table[cell] = ++kept;
+      }
+    }
+    return kept;
+  }
+
+  /** The same for rows of one value, which most are, at half the cost. */
+  private static int keepNewValues(int[] column, int from, int to, int start, int[] table) {
+    int cells = (int) Math.min(table.length, (long) SPARSE_CELLS_PER_VALUE * (to - from));
+    int kept = start;
+    for (int row = from; row < to; row++) {
+      int value = column[row];
+      int cell = cellOf(value, cells);
+      while (table[cell] > start && column[table[cell] - 1] != value) {
+        cell = cell + 1 == cells ? 0 : cell + 1;
+      }
+      if (table[cell] <= start) {
+        column[kept] = value;
+        table[cell] = ++kept;
+      }
+    }
+    return kept;
   }
 
   private static int spread(int value) {
@@ -180,8 +258,14 @@ public final class KeyedRows {
     return extend(input, numbers, total, run.batchRows(), slots, sink);
   }
 
-  private int end(int key) {
+  /** The row after a key's last, which is the next key's first. */
+  int end(int key) {
     return ends[Math.min(key, keys)];
+  }
+
+  /** The values of rows that have one column. The array may be replaced when rows are added. */
+  int[] values() {
+    return columns[0];
   }
 
   /** Any first few of them are spread over all that the key has. */
@@ -239,6 +323,14 @@ public final class KeyedRows {
       count += start < end && all[place(all, start, end, values[row])] != Terms.UNBOUND ? 1 : 0;
     }
     return input.keep(kept, count);
+  }
+
+  /** Whether a key's list has a value. Lists must have no repeats, and no unbound value. */
+  boolean has(int key, int value) {
+    int start = end(key - 1);
+    int end = end(key);
+    int[] all = requireNonNull(keysWithSets == keys ? sets : sets());
+    return start < end && all[place(all, start, end, value)] != Terms.UNBOUND;
   }
 
   /** Where a value is or belongs, in the set of the key that has some rows. */

@@ -123,7 +123,7 @@ final class MatchOperator implements Operator {
     boolean guessed = false;
     // The matches of the last row, while all of them are at hand.
     int last = Integer.MAX_VALUE;
-    boolean inStretches = !named && run.readsStretches() && matches.takesStretches();
+    boolean inStretches = !named && run.seesPlainLists() && matches.takesStretches();
     FirstMatches exists = most == 1 ? null : run.firstMatches(input);
     IntStream.Builder withLongLists =
         exists != null && matches.hasPlainKeys() ? IntStream.builder() : null;
@@ -135,9 +135,15 @@ final class MatchOperator implements Operator {
         prepare(run, cursor, input, ids, row);
       }
       ShardView.Stretch stretch =
-          inStretches && prepares(input, row - row % ShardView.Cursor.PREPARED)
+          inStretches
+                  && (row > GUESSED_FROM || !run.announces())
+                  && prepares(input, row - row % ShardView.Cursor.PREPARED)
               ? cursor.stretch(
-                  row, most == 1, (int) Math.min(matches.room() - 1, allowed - expected))
+                  row,
+                  most == 1,
+                  (int)
+                      Math.min(
+                          matches.room() - 1, Math.min(allowed, run.quietEntries()) - expected))
               : null;
       if (stretch != null
           && !(mindsLongLists && stretch.mostMatches() > SHORT_LIST * (stretch.endRow() - row))) {
@@ -146,6 +152,7 @@ final class MatchOperator implements Operator {
         last = Integer.MAX_VALUE;
         row = stretch.endRow() - 1;
         run.scanned(stretch);
+        guessed = guessed || announcesRest(run, input, row, expected, most);
         continue;
       }
       if (!takeKeys(input, row, ids) && last < matches.room() && expected + last <= allowed) {
@@ -172,10 +179,11 @@ final class MatchOperator implements Operator {
             break;
           }
         }
-        if (run.isLong(guessed || row < GUESSED_FROM ? expected : expected * input.size() / row)) {
+        if (run.isLong(expected)) {
           guessed = true;
           run.expect(expected + guessMatches(run, input, row + 1, most));
         }
+        guessed = guessed || announcesRest(run, input, row, expected, most);
       }
       if (isLong && withLongLists != null) {
         withLongLists.add(row);
@@ -275,6 +283,15 @@ final class MatchOperator implements Operator {
     }
   }
 
+  /** Tells the run of the matches to come, if those up to a row promise that they are many. */
+  private boolean announcesRest(ShardRun run, Batch input, int row, long soFar, int most) {
+    boolean areMany = row >= GUESSED_FROM && run.isLong(soFar * input.size() / row);
+    if (areMany) {
+      run.expect(soFar + guessMatches(run, input, row + 1, most));
+    }
+    return areMany;
+  }
+
   /** About how many matches the rows from one on have, by the degrees of a few. */
   private long guessMatches(ShardRun run, Batch input, int from, int most) {
     int rest = input.size() - from;
@@ -351,7 +368,8 @@ final class MatchOperator implements Operator {
     return slots[1] == NO_SLOT && input.size() - from > 1;
   }
 
-  private void prepare(ShardRun run, ShardView.Cursor cursor, Batch input, int[] ids, int from) {
+  /** Has the cursor look up some rows from one on together. */
+  void prepare(ShardRun run, ShardView.Cursor cursor, Batch input, int[] ids, int from) {
     if (prepares(input, from)) {
       cursor.prepare(ids, column(input, 0), column(input, 2), from, input.size());
       run.willSeek(

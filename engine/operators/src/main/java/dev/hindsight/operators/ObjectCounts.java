@@ -77,10 +77,7 @@ record ObjectCounts(
       return counts;
     }
     return aggregate.arguments().equals(List.of(object))
-        && (counts
-            || aggregate.ignoresRepeats()
-            || aggregate.kind() == Aggregate.Kind.SUM
-            || aggregate.kind() == Aggregate.Kind.AVG);
+        && (counts || aggregate.ignoresRepeats() || aggregate.adds());
   }
 
   @Override

@@ -102,8 +102,10 @@ public sealed interface Plan {
   /**
    * Tests a term against the {@link KeyFilter} in a parameter, and keeps the rows that pass it if
    * its {@code members} are wanted, or else the others. It needs cluster level 3.
+   *
+   * @param recurs whether the same filter comes with many queries
    */
-  record Membership(Operand term, int parameter, boolean members) implements Plan {}
+  record Membership(Operand term, int parameter, boolean members, boolean recurs) implements Plan {}
 
   /** Binds a slot. A row that has another value there is dropped; an error binds nothing. */
   record Bind(int slot, Expression value) implements Plan {}

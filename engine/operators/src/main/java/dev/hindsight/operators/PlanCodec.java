@@ -29,8 +29,8 @@ public final class PlanCodec {
                   stages,
                   (_, stage) -> write(out, stage.plan()).signed(stage.item()).ints(stage.dead()));
       case Plan.Filter(var condition) -> expression(out.number(2), condition);
-      case Plan.Membership(var term, var parameter, var members) ->
-          expression(out.number(30), term).number(parameter).bool(members);
+      case Plan.Membership(var term, var parameter, var members, var recurs) ->
+          expression(out.number(30), term).number(parameter).bool(members).bool(recurs);
       case Plan.Bind(var slot, var value) -> expression(out.number(3).number(slot), value);
       case Plan.LeftJoin(var right, var origin) -> write(out.number(4), right).number(origin);
       case Plan.Exists(var pattern, var origin, var mark) ->
@@ -141,7 +141,10 @@ public final class PlanCodec {
       case 2 -> new Plan.Filter(AlgebraCodec.readExpression(in));
       case 30 ->
           new Plan.Membership(
-              operand(AlgebraCodec.readExpression(in)), in.below(MAX_PARAMETERS), in.bool());
+              operand(AlgebraCodec.readExpression(in)),
+              in.below(MAX_PARAMETERS),
+              in.bool(),
+              in.bool());
       case 3 -> new Plan.Bind(in.natural(), AlgebraCodec.readExpression(in));
       case 4 -> new Plan.LeftJoin(child.get(), in.natural());
       case 5 -> new Plan.Exists(child.get(), in.natural(), in.natural());

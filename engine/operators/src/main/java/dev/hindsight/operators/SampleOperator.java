@@ -5,6 +5,8 @@ import static dev.hindsight.operators.MatchOperator.PLACES;
 
 import dev.hindsight.core.Term;
 import dev.hindsight.storage.ShardView;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Runs a {@link Plan.Sample}: a shard's part in the scouting of a join across stores. */
 final class SampleOperator implements Operator {
@@ -25,8 +27,12 @@ final class SampleOperator implements Operator {
     int[] origins = new int[room];
     int[] weights = new int[room];
     int[][] found = new int[PLACES][room];
+    Map<Long, Integer> weightIds = new HashMap<>();
     int count = 0;
     for (int row = 0; row < input.size(); row++) {
+      if (row % ShardView.Cursor.PREPARED == 0) {
+        pattern.prepare(run, cursor, input, ids, row);
+      }
       pattern.takeKeys(input, row, ids);
       long degree = run.peek(cursor, ids, pattern.isNamed()) ? cursor.estimate() : 0;
       long shares = Math.min(degree, Math.max(1, plan.draws()));
@@ -41,7 +47,8 @@ final class SampleOperator implements Operator {
           cursor.skip(weight - weight / 2 - 1);
         }
         origins[count] = row;
-        weights[count++] = run.intern(Term.integer(weight));
+        weights[count++] =
+            weightIds.computeIfAbsent(weight, number -> run.intern(Term.integer(number)));
       }
     }
     Batch output = input.select(origins, count).with(plan.weight(), weights);

@@ -166,6 +166,26 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     }
   }
 
+  /**
+   * Interns a term that is known not to be among the view's sorted ones.
+   *
+   * @param ifLacking its id if the view lacks it, or unbound if that is not known
+   */
+  final int internUnsorted(byte[] array, int length, int ifLacking) {
+    int id = view.findUnsorted(array, 0, length);
+    if (id != ShardView.ANY) {
+      return id;
+    }
+    return ifLacking != UNBOUND
+        ? ifLacking
+        : internStranger(Term.hash(array, 0, length), array, 0, length);
+  }
+
+  /** The id to which the members of a series that the view lacks add their numbers, or unbound. */
+  final int strangersOfSeries(byte[] array, int offset, int length) {
+    return series == null ? UNBOUND : series.intern(array, offset, length);
+  }
+
   private int internStranger(long hash, byte[] array, int offset, int length) {
     int member = series == null ? UNBOUND : series.intern(array, offset, length);
     if (member != UNBOUND) {
@@ -461,6 +481,11 @@ public abstract class ShardRun extends Run implements TermValues.Source {
   /** Hears how many entries a pattern will read in all. It may wait, or throw. */
   protected void announce(long ofPattern) {}
 
+  /** The entries that a pattern may read unannounced. */
+  final long quietEntries() {
+    return quietEntries;
+  }
+
   final boolean announces() {
     return quietEntries != Long.MAX_VALUE;
   }
@@ -519,12 +544,7 @@ public abstract class ShardRun extends Run implements TermValues.Source {
     return listBitmaps;
   }
 
-  /** Whether patterns of the default graph may pass over {@link #seek}. */
-  final boolean readsStretches() {
-    return seesPlainLists() && !announces();
-  }
-
-  /** Whether the lengths of the default graph's lists may be asked for without {@link #seek}. */
+  /** Whether the default graph's lists may be measured and read without {@link #seek}. */
   final boolean seesPlainLists() {
     return readsEveryGraph() && !notesFootprint();
   }

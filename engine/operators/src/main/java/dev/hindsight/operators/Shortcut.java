@@ -17,6 +17,9 @@ public enum Shortcut {
   /** Only the sizes of such intersections were taken. */
   INTERSECTION_SIZES,
 
+  /** A cycle was closed at the gateway by intersecting two lists that stores had sent. */
+  INTERSECTION_ACROSS_STORES,
+
   /** Rows that share one end of a pattern had the other tested against its one list. */
   SEMI_JOIN,
 
@@ -32,6 +35,9 @@ public enum Shortcut {
   /** One side of a cross product was fetched from the stores once, and hashed. */
   SIDE_JOIN_ACROSS_STORES,
 
+  /** The first factor of a product across stores was put off until a pattern needed it. */
+  LATE_PRODUCT,
+
   /** Stores merged the rows of keys that nothing reads afterwards. */
   MERGED_KEYS,
 
@@ -46,6 +52,12 @@ public enum Shortcut {
 
   /** A store sent equal rows once, with their number. */
   COUNTED_PAGES,
+
+  /** Stores aggregated the rows of one step of a join, and sent only their groups. */
+  AGGREGATED_IN_STORE,
+
+  /** Such groups had counts of distinct subjects, which only one store each has. */
+  DISTINCT_IN_STORE,
 
   /** Another plan gave the answer when rows had begun to multiply in the gateway. */
   PRODUCT_AVOIDED,

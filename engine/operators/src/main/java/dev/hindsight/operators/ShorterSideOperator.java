@@ -70,9 +70,9 @@ public record ShorterSideOperator(Way planned, Way other, int origin, int length
         run,
         input.numbered(origin),
         parts -> {
+          long[] numbers = WeighOperator.numbers(run, parts, length);
           for (int row = 0; row < parts.size(); row++) {
-            sums[parts.value(origin, row) - 1] +=
-                Long.parseLong(run.terms().term(parts.value(length, row)).text());
+            sums[parts.value(origin, row) - 1] += numbers[row];
           }
           run.passed(parts.size());
           return true;

@@ -30,6 +30,9 @@ final class TermCodes {
   private static final int SERIES_BYTES = 128;
   private static final int[] NO_IDS = {};
 
+  /** Among the {@link #ids} of a series, a member that the dictionary is known to lack. */
+  static final int LACKING = -1;
+
   /** The ids are by the members' numbers, with 0 for one that has not been noted. */
   private record Known(int index, int hash, byte[] first, int[] ids) {}
 

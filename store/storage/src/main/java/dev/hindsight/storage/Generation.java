@@ -139,6 +139,11 @@ final class Generation {
     }
 
     @Override
+    public int findUnsorted(byte[] array, int offset, int length) {
+      return terms.find(terms.largest() == null ? 0 : 1, array, offset, length, scratch);
+    }
+
+    @Override
     public void read(int id, Slice into) {
       terms.read(id, into);
     }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class PreparedLists implements ShardView.Stretch {
   static final int NO_ENTRY = -1;
 
+  /** In place of the entry of a row with a term that the shard lacks, which has no matches. */
+  private static final int NO_MATCHES = -2;
+
   private static final int FEW = 8;
 
   /** A look-up costs as much as unpacking well over so many values. */
@@ -96,7 +99,7 @@ final class PreparedLists implements ShardView.Stretch {
         ranges.keys[++entry] = key;
         ranges.values[entry] = value;
       }
-      entries[row - from] = known ? entry : NO_ENTRY;
+      entries[row - from] = known ? entry : (key | value) < 0 ? NO_MATCHES : NO_ENTRY;
     }
     firstRow = from;
     endRow = to;
@@ -205,6 +208,9 @@ final class PreparedLists implements ShardView.Stretch {
     int matches = 0;
     for (; row < endRow; row++) {
       int entry = entries[row - firstRow];
+      if (entry == NO_MATCHES) {
+        continue;
+      }
       if (entry == NO_ENTRY || changedLevels[entry] != 0) {
         break;
       }
@@ -242,6 +248,9 @@ final class PreparedLists implements ShardView.Stretch {
     entriesRead = 0;
     for (int row = stretchStart, own = 0; row < stretchEnd; row++) {
       int entry = entries[row - firstRow];
+      if (entry == NO_MATCHES) {
+        continue;
+      }
       if (entry != previous) {
         previous = entry;
         own = readList(entry, into, at);

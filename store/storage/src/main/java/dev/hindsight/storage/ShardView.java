@@ -25,6 +25,11 @@ public interface ShardView extends AutoCloseable {
    */
   int find(byte[] array, int offset, int length);
 
+  /** The same for a term that is not among the {@link #sortedTerms}, which may be quicker. */
+  default int findUnsorted(byte[] array, int offset, int length) {
+    return find(array, offset, length);
+  }
+
   /** The ids of those of some terms that it has: ascending and distinct, as a seek takes graphs. */
   default int[] findAll(List<Term> terms) {
     return terms.stream()

@@ -116,8 +116,13 @@ final class TermNumbering {
 
   /** A term's id, or 0. The scratch slice is overwritten. */
   int find(byte[] array, int offset, int length, Slice scratch) {
-    long hash = Term.hash(array, offset, length);
-    for (int place = 0; place < layers.length; place++) {
+    return find(0, array, offset, length, scratch);
+  }
+
+  /** The same for a term that the layers before one lack. */
+  int find(int firstLayer, byte[] array, int offset, int length, Slice scratch) {
+    long hash = firstLayer < layers.length ? Term.hash(array, offset, length) : 0;
+    for (int place = firstLayer; place < layers.length; place++) {
       int ordinal = layers[place].find(hash, array, offset, length, scratch);
       if (ordinal != 0) {
         return links[place].base + ordinal;

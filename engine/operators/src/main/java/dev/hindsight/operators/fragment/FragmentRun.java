@@ -36,6 +36,9 @@ final class FragmentRun extends ShardRun {
   private static final int MAX_DEDUPLICATED_ROWS = 1 << 16;
   private static final int LEAST_JUDGED_ROWS = 1024;
 
+  /** Among so many keys, those that the shard lacks get their ids by series. */
+  private static final int LEAST_KEYS_IN_SERIES = 256;
+
   /** What sending a row and joining it at the gateway costs, in index look-ups. */
   private static final double SENT_ROW_WORTH = 5;
 
@@ -244,12 +247,16 @@ final class FragmentRun extends ShardRun {
       columns[slot] = new int[count];
     }
     isOneGroup = count == 1 && fragment.numbers().length == 0;
+    if (count >= LEAST_KEYS_IN_SERIES) {
+      keepSeries();
+    }
     if (!fragment.inColumns()) {
       readCells(in, new Batch(columns, count).columns(keys), count);
     } else if (keys.length > 0) {
       readColumns(in, columns, count);
     }
-    if (columns[fragment.slots() - 1] == null) {
+    // A missing column is 0 throughout, and is neither copied nor hashed.
+    if (columns[fragment.slots() - 1] == null && !isOneGroup) {
       int[] numbers = new int[count];
       for (int key = 0; key < count; key++) {
         numbers[key] = key;
@@ -265,11 +272,11 @@ final class FragmentRun extends ShardRun {
     for (int i = 0; i < numbers.length; i++) {
       int[] column = new int[count];
       reader.cells(i, column, 0);
-      // A count's column is missing where all rows count once.
-      if (i == 0 || Arrays.stream(column).anyMatch(number -> number != 0)) {
+      boolean isZero = Arrays.mismatch(column, new int[count]) < 0;
+      if (!isZero) {
         columns[numbers[i]] = column;
       }
-      isOneGroup |= i == 0 && Arrays.stream(column).allMatch(number -> number == 0);
+      isOneGroup |= i == 0 && isZero;
     }
     int[][] sent = new int[numbers.length + fragment.keys().length][];
     for (int i = 0; i < fragment.keys().length; i++) {
@@ -307,9 +314,7 @@ final class FragmentRun extends ShardRun {
     int[] outputs = fragment.outputs();
     int[][] columns = new int[outputs.length + 1][];
     System.arraycopy(batch.columns(outputs), 0, columns, 1, outputs.length);
-    // A plan with no keys may group or sort, which drops the number of its one input row.
-    columns[0] =
-        fragment.keys().length == 0 ? new int[batch.size()] : batch.columns()[fragment.slots() - 1];
+    columns[0] = isOneGroup ? new int[batch.size()] : batch.columns()[fragment.slots() - 1];
     hasWritten = true;
     Batch rows = new Batch(columns, batch.size());
     rows = fragment.distinct() ? withoutRepeats(rows) : rows;

@@ -62,6 +62,11 @@ public record Choices(List<List<Move>> blocks, double costMicros, int blindRows,
       return by(Method.BIND);
     }
 
+    /** This move where so many times the rows come. */
+    Move scaled(double factor) {
+      return new Move(position, method, step, rows * factor, catalogFanOut, fanOut);
+    }
+
     public Move by(Method other) {
       return new Move(position, other, step, rows, catalogFanOut, fanOut);
     }

@@ -90,6 +90,9 @@ final class CostModel {
             : item.isEstimatedFromParts()
                 ? estimates.fanOutOfWhole(step, effect.fanOut)
                 : estimates.fanOut(step, effect.fanOut);
+    Slots placed = plan.placed().with(position);
+    double known = estimates.leastRows(plan.block().id(), placed.fingerprint());
+    fanOut = Math.max(fanOut, known / Math.max(1, estimate.rows()));
     int cells = item.variables().possible().minus(keys).size();
     RowEstimate next;
     if (item.operation() instanceof Pattern pattern) {
@@ -134,7 +137,6 @@ final class CostModel {
               : own / 4 + (joins ? 0 : Work.ROUND_MICROS + Work.REQUEST_MICROS);
     }
     micros += next.rows() * Work.ROW_MICROS;
-    Slots placed = plan.placed().with(position);
     if (Choices.merges(unmerged, plan.block().id())) {
       RowEstimate merged =
           merges.after(

@@ -30,20 +30,15 @@ record CountedPages(int weightSlot, int countSlot) {
       return null;
     }
     Slots unread = Slots.NONE;
-    double rows = part.moves().getFirst().rows();
+    double rows = part.rows();
     for (Choices.Move move : part.moves()) {
       unread = unread.plus(block.item(move).variables().possible());
-      rows *= move.fanOut();
     }
     return demand.live().plus(part.before().possible()).containsAll(unread)
             || rows < leastRows
             || rows > MOST_ROWS
         ? null
         : new CountedPages(builder.freshSlot(), builder.merges().countSlot(demand));
-  }
-
-  RowDemand demand(Slots live) {
-    return new RowDemand(live, false, Long.MAX_VALUE, false, true, List.of());
   }
 
   /** The slot that numbers the keys is grouped by too, so a shard with no rows makes no group. */

@@ -44,6 +44,10 @@ final class Cutoffs {
     this.builder = builder;
   }
 
+  boolean isOn(Block block) {
+    return wanted.containsKey(block.id());
+  }
+
   /** The plan of a subquery's body, under its cutoff if it has one. */
   Plan around(Operation.Subquery subquery, Plan rows) {
     Wanted own = wanted.get(subquery.body().id());

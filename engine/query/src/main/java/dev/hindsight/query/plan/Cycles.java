@@ -1,11 +1,15 @@
 package dev.hindsight.query.plan;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.hindsight.operators.CommonValues;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.ShorterSideOperator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Cuts a gateway's block into parts, so that each large cycle across shards can be closed from its
@@ -95,12 +99,72 @@ record Cycles(
     List<Choices.Move> turned = new ArrayList<>(cycle);
     turned.addFirst(turned.removeLast());
     turned.replaceAll(Choices.Move::withAllKeys);
-    return new Plan.External(
+    Operator byRows =
         new ShorterSideOperator(
             way(cycle, before, all, length),
             builder.unplanned(() -> way(turned, before, all, length)),
             origin,
-            length));
+            length);
+    Slots open = openEnd(cycle.getFirst(), before);
+    return new Plan.External(
+        open.isEmpty() || !open.equals(openEnd(cycle.getLast(), before))
+            ? byRows
+            : intersection(cycle, before, all, open.toArray()[0], byRows));
+  }
+
+  /** The one variable that a pattern in stores has a plain list of for each row, or none. */
+  private Slots openEnd(Choices.Move move, Bound before) {
+    Item item = block.item(move);
+    Pattern pattern = (Pattern) item.operation();
+    Slots open = pattern.variables().minus(before.certain());
+    return pattern.fixedPredicate() != null
+            && pattern.graph() == null
+            && !sources.isLocal(item.id())
+            && open.size() == 1
+            && !open.meets(before.possible())
+        ? open
+        : Slots.NONE;
+  }
+
+  private Operator intersection(
+      List<Choices.Move> cycle, Bound before, RowDemand demand, int slot, Operator otherwise) {
+    List<Choices.Move> ends = List.of(cycle.getFirst(), cycle.getLast());
+    List<Part> between = plain(cycle.subList(1, cycle.size() - 1), before.after(block, ends));
+    boolean isRead =
+        demand.live().has(slot) || between.stream().anyMatch(it -> it.mentioned(block).has(slot));
+    CommonValues.Use use =
+        isRead || !demand.allowsMerging()
+            ? CommonValues.Use.VALUES
+            : demand.distinct() ? CommonValues.Use.WHETHER_ANY : CommonValues.Use.NUMBER;
+    // After other steps, the last pattern would be asked about other rows.
+    Supplier<Integer> last = () -> builder.counter(block.item(ends.getLast()));
+    int[] counters = {
+      builder.counter(block.item(ends.getFirst())),
+      between.isEmpty() ? last.get() : builder.unplanned(last)
+    };
+    return leaves.intersection(
+        lists(ends.getFirst(), before, slot),
+        builder.unplanned(() -> lists(ends.getLast(), before, slot)),
+        new Leaves.Closing(
+            new CommonValues(use, slot, builder.merges().countSlot(demand)),
+            counters,
+            Operators.compile(builder.unplanned(() -> builder.stages(block, between, demand))),
+            otherwise,
+            blindRows));
+  }
+
+  /** Whole lists, which other patterns with the same predicate can share. */
+  private Leaves.Dispatch lists(Choices.Move move, Bound before, int slot) {
+    Part part = plain(List.of(move.withAllKeys()), before).getFirst();
+    return builder.dispatch(
+        block,
+        part,
+        Choices.Method.BIND,
+        requireNonNull(part.site()),
+        RowDemand.all(Slots.NONE.with(slot), false),
+        null,
+        null,
+        false);
   }
 
   private ShorterSideOperator.Way way(

@@ -25,33 +25,21 @@ public interface Estimates {
     return 0;
   }
 
+  /**
+   * The rows that some items of a block are known to give at least, in whatever order they run.
+   *
+   * @param placed the fingerprint of their positions, as in {@link Step#before}
+   */
+  default double leastRows(int block, long placed) {
+    return 0;
+  }
+
   /** The same beliefs, having seen that a look-up leads to a hub. */
   default Estimates withHub(Lookup hub, double matchesPerKey) {
-    Estimates beliefs = this;
-    return new Estimates() {
-      @Override
-      public double fanOut(Step step, double fromCatalog) {
-        return beliefs.fanOut(step, fromCatalog);
-      }
-
-      @Override
-      public double fanOutOfWhole(Step step, double fromParts) {
-        return beliefs.fanOutOfWhole(step, fromParts);
-      }
-
+    return new AmendedEstimates(this) {
       @Override
       public double leastMatches(Lookup lookup) {
-        return lookup.equals(hub) ? matchesPerKey : beliefs.leastMatches(lookup);
-      }
-
-      @Override
-      public boolean filtersKeys() {
-        return beliefs.filtersKeys();
-      }
-
-      @Override
-      public Colocation colocation() {
-        return beliefs.colocation();
+        return lookup.equals(hub) ? matchesPerKey : super.leastMatches(lookup);
       }
     };
   }

@@ -2,6 +2,7 @@ package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.operators.CommonValues;
 import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.fragment.Fragment;
@@ -103,12 +104,35 @@ public interface Leaves {
    *
    * @param unread the keys that nothing reads afterwards
    * @param arrival takes the merged rows when they are back
-   * @param plain joins the batches whose keys are better answered one by one
+   * @param plain joins the batches whose keys are better answered one by one. With none, every
+   *     batch is merged, and each shard gets its keys in one request
    * @param leastRows a smaller batch is one of those
    */
-  record Merging(int[] unread, Operator arrival, Operator plain, int leastRows) {}
+  record Merging(int[] unread, Operator arrival, @Nullable Operator plain, int leastRows) {}
 
   Operator merging(Dispatch dispatch, Merging merging);
+
+  /**
+   * Gathers all the rows of a plan, and runs another on them as one batch, if one request can carry
+   * their keys. Otherwise it runs a third from the start.
+   *
+   * @param slots those that are gathered
+   */
+  Operator gathering(Operator rows, int[] slots, int[] keys, Operator onAll, Operator otherwise);
+
+  /**
+   * What a cycle needs so that it can be closed by intersecting two lists.
+   *
+   * @param counters those of the two patterns' steps
+   * @param rest joins the cycle's other steps afterwards
+   * @param otherwise joins the whole cycle, for the batches that do not suit
+   * @param leastRows a smaller batch is one of those
+   */
+  record Closing(
+      CommonValues values, int[] counters, Operator rest, Operator otherwise, int leastRows) {}
+
+  /** Each dispatch gives one list for a row, with no repeats. */
+  Operator intersection(Dispatch first, Dispatch second, Closing closing);
 
   /**
    * Quads as an update in progress sees them.

@@ -34,19 +34,15 @@ final class MergedKeys {
   }
 
   /** The slots whose numbers go with the keys: that of a row's group, and those of its count. */
-  static int[] numbers(int groupSlot, @Nullable CountedPages counts) {
-    return counts == null
+  static int[] numbers(int groupSlot, int countSlot) {
+    return countSlot == Plan.Group.UNCOUNTED
         ? new int[] {groupSlot}
-        : new int[] {groupSlot, counts.countSlot(), counts.countSlot() + 1};
+        : new int[] {groupSlot, countSlot, countSlot + 1};
   }
 
   static Leaves.Merging of(
       Part part, Slots unread, @Nullable CountedPages counts, Plan plain, int blindRows) {
-    double rows = part.moves().getFirst().rows();
-    for (Choices.Move move : part.moves()) {
-      rows *= move.fanOut();
-    }
-    double leastKeys = blindRows * (rows >= MANY_ROWS * blindRows ? FEW_KEYS : MANY_KEYS);
+    double leastKeys = blindRows * (part.rows() >= MANY_ROWS * blindRows ? FEW_KEYS : MANY_KEYS);
     Operator arrival =
         counts == null
             ? (_, merged, sink) -> sink.accept(merged)

@@ -122,6 +122,15 @@ record Part(
     return stages;
   }
 
+  /** How many rows it is expected to give. */
+  double rows() {
+    double rows = moves.getFirst().rows();
+    for (Choices.Move move : moves) {
+      rows *= move.fanOut();
+    }
+    return rows;
+  }
+
   Slots mentioned(Block block) {
     Slots all = Slots.NONE;
     for (Choices.Move move : moves) {

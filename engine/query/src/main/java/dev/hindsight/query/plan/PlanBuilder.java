@@ -174,7 +174,8 @@ public final class PlanBuilder {
             shipped == null && mode == Mode.FRAGMENTS && !block.isHuge()
                 ? new Sides(this, block, sources, choices.blindRows())
                     .cut(
-                        moves,
+                        new LateProducts(this, block, sources, choices.blindRows())
+                            .reorder(moves, entry),
                         entry,
                         new Cycles(this, block, sources, leaves, keySlot, choices.blindRows())::cut)
                 : Part.cut(block, moves, entry, sources, shipped == null ? mode : null));
@@ -327,7 +328,8 @@ public final class PlanBuilder {
     return repeating || (unplanned && counting == Counting.FOR_HISTORY);
   }
 
-  private int counter(Item item) {
+  /** Where the rows of an item's step are counted in what is being built. */
+  int counter(Item item) {
     if (isUncounted()) {
       return Plan.Stage.UNCOUNTED;
     }
@@ -384,7 +386,7 @@ public final class PlanBuilder {
             .minus(settled);
 
     List<Leaves.Reducer> reducers =
-        method == Choices.Method.BIND && reduction == null && !unplanned && mayShipThirdLevel()
+        method == Choices.Method.BIND && !unplanned && mayShipThirdLevel()
             ? new ArrayList<>(
                 new Reducers(this, block, sources, choices.blindRows())
                     .of(part, choices.blocks().get(block.id()), outputs))
@@ -393,10 +395,12 @@ public final class PlanBuilder {
     counted.clear();
     expectedBytes = 0;
     Slots tested = site.subjects().needFilter() ? Slots.of(site.subject()) : Slots.NONE;
+    boolean groups = reduction != null && reduction.groups();
+    Slots read = outputs.plus(tested).plus(groups ? settled.and(demand.live()) : Slots.NONE);
     RowDemand wanted =
-        pages != null
-            ? pages.demand(outputs.plus(tested))
-            : RowDemand.all(outputs.plus(tested), demand.distinct());
+        pages != null || (groups && demand.counted())
+            ? RowDemand.counting(read)
+            : RowDemand.all(read, demand.distinct());
     // The gateway counts a lone step's rows, unless they are reduced before they reach it.
     Plan plan =
         inner.size() == 1 && (reduction == null || counting == Counting.FOR_HISTORY)
@@ -414,7 +418,9 @@ public final class PlanBuilder {
     for (Leaves.Reducer reducer : reducers) {
       foreseen.add(block, part, Shortcut.FILTERED_IN_STORE);
       Operand value = new Operand.Variable(reducer.slot());
-      plan = followedBy(plan, new Plan.Membership(value, reducer.parameter(), true), Slots.NONE);
+      plan =
+          followedBy(
+              plan, new Plan.Membership(value, reducer.parameter(), true, false), Slots.NONE);
     }
     if (site.subjects().needFilter()) {
       plan = followedBy(plan, StarPlans.picking(site, newParameter()), tested.minus(outputs));
@@ -422,6 +428,7 @@ public final class PlanBuilder {
     boolean distinct =
         demand.distinct() && (mergesKeys || !outputs.containsAll(bindable.minus(settled)));
     if (items.isInExists()
+        && reduction == null
         && distinct
         && outputs.isEmpty()
         && !keys.isEmpty()
@@ -431,12 +438,12 @@ public final class PlanBuilder {
     }
 
     if (reduction != null) {
-      plan = reduction.inShard(plan);
+      plan = reduction.inShard(plan, outputs, slots);
       expect(reduction.modifier(), block, reduction.needed());
       outputs = reduction.sent(outputs);
       // A shard cannot be asked later whether a row is among its first, so repeats are dropped
       // below.
-      distinct = overlaps || demand.distinct();
+      distinct = !groups && (overlaps || demand.distinct());
     }
     if (pages != null) {
       foreseen.add(block, part, Shortcut.COUNTED_PAGES);
@@ -454,7 +461,7 @@ public final class PlanBuilder {
             distinct,
             expectedBytes,
             mergesKeys,
-            mergesKeys ? MergedKeys.numbers(slots, pages) : new int[0]);
+            mergesKeys ? MergedKeys.numbers(slots, merges.countSlot(demand)) : new int[0]);
     shipped = null;
     Pattern route = item.operation() instanceof Pattern pattern ? pattern : null;
     return new Leaves.Dispatch(
@@ -496,6 +503,11 @@ public final class PlanBuilder {
         && fragment.keys().length == 1
         && fragment.outputs().length == 1
         && items.isWalkedBetween(Slots.NONE.with(fragment.keys()[0]).with(fragment.outputs()[0]));
+  }
+
+  /** The plan's measure of what is too few rows to weigh orders for. */
+  int blindRows() {
+    return choices.blindRows();
   }
 
   Merges merges() {

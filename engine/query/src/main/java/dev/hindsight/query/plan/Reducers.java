@@ -1,7 +1,6 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.catalog.Counts;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import java.util.ArrayList;
@@ -10,9 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Semi-join reduction. A variable that a large fragment binds may be tied to a constant by a short
- * chain of later patterns. That chain is then run first, from its constant, and the values that it
- * allows go to the stores as a Bloom filter. The patterns still run in their place, so the filter
- * need only keep every row that they would.
+ * chain of later patterns or paths. That chain is then run first, from its constant, and the values
+ * that it allows go to the stores as a Bloom filter. The patterns still run in their place, so the
+ * filter need only keep every row that they would.
  *
  * <pre>
  * ?r :drug :d ; :reaction ?e         ?r :drug :d ; :reaction ?e, if in { ?e :in :basket }
@@ -30,6 +29,10 @@ record Reducers(PlanBuilder builder, Block block, Sources sources, int blindRows
   private static final double ROWS_PER_CHAIN_ROW = 4;
 
   private static final double MOST_KEPT_SHARE = 0.6;
+
+  /** A guess at a path's ends for each start. A chain that gives far more is given up. */
+  private static final double PATH_FAN_OUT = 4;
+
   private static final int MOST_PATTERNS = 3;
   private static final int MOST_SEARCHED_ITEMS = 32;
 
@@ -38,10 +41,7 @@ record Reducers(PlanBuilder builder, Block block, Sources sources, int blindRows
 
   /** The reducers for some of a part's outputs, with no parameter yet. */
   List<Leaves.Reducer> of(Part part, List<Choices.Move> all, Slots outputs) {
-    double rows = part.moves().getFirst().rows();
-    for (Choices.Move move : part.moves()) {
-      rows *= move.fanOut();
-    }
+    double rows = part.rows();
     if (rows < LEAST_ROWS * blindRows || block.draws() || all.size() > MOST_SEARCHED_ITEMS) {
       return List.of();
     }
@@ -53,7 +53,7 @@ record Reducers(PlanBuilder builder, Block block, Sources sources, int blindRows
             .toList();
     List<Leaves.Reducer> reducers = new ArrayList<>();
     for (int slot : outputs.minus(part.before().possible()).toArray()) {
-      double values = values(part, slot);
+      double values = domains().values(part, slot);
       Chain chain = values == 0 ? null : cheapest(slot, known, others, MOST_PATTERNS);
       if (chain != null
           && (blindRows == 0
@@ -66,38 +66,21 @@ record Reducers(PlanBuilder builder, Block block, Sources sources, int blindRows
     return reducers;
   }
 
-  /**
-   * About how many values the part's patterns have for a variable, or 0 if none of them binds it.
-   */
-  private double values(Part part, int slot) {
-    Operand variable = new Operand.Variable(slot);
-    double fewest = Double.POSITIVE_INFINITY;
-    for (Choices.Move move : part.moves()) {
-      if (block.item(move).operation() instanceof Pattern pattern
-          && Slots.of(pattern.subject(), pattern.object()).has(slot)) {
-        fewest =
-            Math.min(
-                fewest, distinct(counts(block.item(move)), pattern.subject().equals(variable)));
-      }
-    }
-    return Double.isInfinite(fewest) ? 0 : fewest;
-  }
-
   /** The chain of at most so many patterns that leaves a variable the fewest values. */
   private @Nullable Chain cheapest(int slot, Slots known, List<Choices.Move> moves, int length) {
     Operand variable = new Operand.Variable(slot);
     Chain best = null;
     for (Choices.Move move : moves) {
       Item item = block.item(move);
-      if (!(item.operation() instanceof Pattern pattern)
-          || pattern.fixedPredicate() == null
-          || pattern.graph() instanceof Operand.Variable
-          || !item.needs().isEmpty()
-          || pattern.subject().equals(variable) == pattern.object().equals(variable)) {
+      List<Operand> ends = ends(item);
+      if (ends.isEmpty() || ends.getFirst().equals(variable) == ends.getLast().equals(variable)) {
         continue;
       }
-      boolean fromSubject = pattern.object().equals(variable);
-      Operand far = fromSubject ? pattern.subject() : pattern.object();
+      boolean fromSubject = ends.getLast().equals(variable);
+      Operand far = fromSubject ? ends.getFirst() : ends.getLast();
+      if (item.operation() instanceof Operation.Walk walk && walk.checks(far)) {
+        continue;
+      }
       Chain before =
           far instanceof Operand.Variable(int other)
               ? (length == 1 || known.has(other)
@@ -112,24 +95,35 @@ record Reducers(PlanBuilder builder, Block block, Sources sources, int blindRows
     return best;
   }
 
+  /** The subject and the object of an item that a chain may have, or else nothing. */
+  private static List<Operand> ends(Item item) {
+    if (!item.needs().isEmpty()) {
+      return List.of();
+    }
+    return switch (item.operation()) {
+      case Pattern pattern
+          when pattern.fixedPredicate() != null && !(pattern.graph() instanceof Operand.Variable) ->
+          List.of(pattern.subject(), pattern.object());
+      case Operation.Walk walk when walk.graph().isEmpty() && Walks.canTurn(walk.step()) ->
+          List.of(walk.closure().subject(), walk.closure().object());
+      default -> List.of();
+    };
+  }
+
   private Chain extend(Chain chain, Choices.Move move, boolean fromSubject) {
-    Counts counts = counts(block.item(move));
-    double fanOut = counts.triples() / distinct(counts, fromSubject);
+    double fanOut = PATH_FAN_OUT;
+    Choices.Method method = fromSubject ? Choices.Method.BIND_SUBJECT : Choices.Method.BIND_OBJECT;
+    if (block.item(move).operation() instanceof Pattern) {
+      fanOut = domains().degree(block.item(move), fromSubject);
+      method = Choices.Method.BIND;
+    }
     List<Choices.Move> moves = new ArrayList<>(chain.moves);
-    moves.add(
-        new Choices.Move(
-            move.position(), Choices.Method.BIND, move.step(), chain.rows, fanOut, fanOut));
+    moves.add(new Choices.Move(move.position(), method, move.step(), chain.rows, fanOut, fanOut));
     return new Chain(moves, chain.rows * fanOut, chain.work + chain.rows * fanOut);
   }
 
-  private Counts counts(Item item) {
-    return CountSums.of(sources.catalog())
-        .tally(((Pattern) item.operation()).fixedPredicate(), sources.of(item.id()))
-        .counts();
-  }
-
-  private static double distinct(Counts counts, boolean subjects) {
-    return Math.max(1, (subjects ? counts.subjects() : counts.objects()).distinct());
+  private Domains domains() {
+    return new Domains(block, sources);
   }
 
   private Plan plan(Chain chain, int slot) {

@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.operators.Plan;
 import java.util.List;
@@ -27,6 +28,9 @@ record RemotePlans(
   /** Unless {@code mayHideKeys}, the gateway must see each key that is read, and its rows. */
   Plan plan(boolean mayHideKeys, @Nullable Reduction reduction) {
     Choices.Method method = part.moves().getFirst().method();
+    if (reduction != null && reduction.groups() && !part.before().unit()) {
+      return grouped(reduction);
+    }
     boolean hasChoice = mayHideKeys && reduction == null;
     List<Choices.Method> lists = hasChoice ? listMethods() : List.of();
     if (!lists.isEmpty()) {
@@ -53,6 +57,19 @@ record RemotePlans(
     }
     Plan plain = pages == null ? sent : pages.atGateway(sent);
     return mayMerge && builder.mayShipThirdLevel() ? merging(plain) : plain;
+  }
+
+  /** Stores group the rows of all keys together, so no key may go in another way. */
+  private Plan grouped(Reduction reduction) {
+    Slots kept = Slots.of(((Algebra.Group) reduction.modifier()).keys());
+    return new Plan.External(
+        leaves.merging(
+            builder.dispatch(block, part, Choices.Method.BIND, site, demand, reduction, null, true),
+            new Leaves.Merging(
+                part.mentioned(block).minus(kept).toArray(),
+                (_, groups, sink) -> sink.accept(groups),
+                null,
+                0)));
   }
 
   private Leaves.Dispatch by(Choices.Method method) {

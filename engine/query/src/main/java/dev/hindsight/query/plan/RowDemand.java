@@ -40,6 +40,11 @@ record RowDemand(
     return new RowDemand(live, distinct, Long.MAX_VALUE, false);
   }
 
+  /** A demand for all rows, each of which may stand for several. */
+  static RowDemand counting(Slots live) {
+    return new RowDemand(live, false, Long.MAX_VALUE, false, true, List.of());
+  }
+
   /** A demand for all rows with some variables, which treats repeats as this one does. */
   RowDemand ofAll(Slots variables) {
     return new RowDemand(variables, distinct, Long.MAX_VALUE, false, counted, List.of());

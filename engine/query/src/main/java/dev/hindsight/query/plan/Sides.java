@@ -100,7 +100,7 @@ record Sides(PlanBuilder builder, Block block, Sources sources, int blindRows) {
     return null;
   }
 
-  private static boolean isPlainPattern(Item item) {
+  static boolean isPlainPattern(Item item) {
     return item.operation() instanceof Pattern && item.needs().isEmpty() && item.repeatable();
   }
 

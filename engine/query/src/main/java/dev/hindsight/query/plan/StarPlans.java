@@ -2,7 +2,6 @@ package dev.hindsight.query.plan;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
@@ -37,7 +36,7 @@ record StarPlans(PlanBuilder builder, Sources sources, Leaves leaves, int blindR
             && !part.before().possible().has(slot)
             && first.rows() * first.fanOut() >= LEAST_LONE_ROWS * blindRows;
     return sendsLess
-        || (reduction != null && reduction.modifier() instanceof Algebra.Group)
+        || (reduction != null && reduction.groups())
         || part.moves().stream().skip(1).anyMatch(move -> !block.item(move).isEager());
   }
 
@@ -66,8 +65,8 @@ record StarPlans(PlanBuilder builder, Sources sources, Leaves leaves, int blindR
       apart.set(0, new Part(first.moves(), start, first.before()));
     }
     Plan joined = builder.repeating(() -> builder.stages(block, apart, demand));
-    if (reduction != null && reduction.modifier() instanceof Algebra.Group) {
-      joined = reduction.inShard(joined);
+    if (reduction != null) {
+      joined = reduction.atGateway(joined);
     }
     Operand key = isKey ? subject : null;
     return new Plan.Union(
@@ -77,7 +76,7 @@ record StarPlans(PlanBuilder builder, Sources sources, Leaves leaves, int blindR
   /** Keeps a store's rows of the subjects that its site is for. */
   static Plan picking(Site site, int parameter) {
     return new Plan.Membership(
-        requireNonNull(site.subject()), parameter, site.subjects() == Subjects.SHARED);
+        requireNonNull(site.subject()), parameter, site.subjects() == Subjects.SHARED, true);
   }
 
   private Plan branch(Site site, @Nullable Operand key, boolean shared, Plan body) {

@@ -6,6 +6,7 @@ import dev.hindsight.operators.KeyedWindowOperator;
 import dev.hindsight.operators.OnceOperator;
 import dev.hindsight.operators.Plan;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Plans what runs on its own and is then joined: subqueries, with their modifiers, and SERVICE. */
@@ -150,11 +151,36 @@ record SubqueryPlans(
         && subquery.substituted().isEmpty()
         && subquery.readsBody(depth)) {
       Plan count = quickCount(modifier, subquery.body(), demand);
-      Plan inStores = count != null ? count : reduced(subquery, modifier, below, needed);
+      Plan inStores =
+          count != null || sources.isAllLocal()
+              ? count
+              : switch (modifier) {
+                case Algebra.Order order -> sorted(subquery.body(), order, below, needed);
+                case Algebra.Group group ->
+                    grouped(
+                        subquery.body(),
+                        group,
+                        below,
+                        demand,
+                        () -> modified(item, subquery, depth, demand, below, needed));
+                default -> null;
+              };
       if (inStores != null) {
         return inStores;
       }
     }
+    return modified(item, subquery, depth, demand, below, needed);
+  }
+
+  /** A modifier that runs where the plan does, with all that lies below it. */
+  private Plan modified(
+      Item item,
+      Operation.Subquery subquery,
+      int depth,
+      RowDemand demand,
+      RowDemand below,
+      long needed) {
+    Algebra modifier = subquery.modifiers().get(depth);
     SubqueryModifiers.expressions(modifier).forEach(builder::noted);
     long neededBelow =
         switch (modifier) {
@@ -183,21 +209,39 @@ record SubqueryPlans(
     return QuickCount.local(modifier, counted, sources.catalog());
   }
 
-  /** A modifier and the body below it as a {@link Reduction}; null if that does not apply. */
-  private @Nullable Plan reduced(
-      Operation.Subquery subquery, Algebra modifier, RowDemand demand, long needed) {
-    List<Part> parts = builder.parts(subquery.body(), Bound.NOTHING);
+  /** A group whose aggregates begin in stores; null if none can. */
+  private @Nullable Plan grouped(
+      Block body, Algebra.Group group, RowDemand below, RowDemand demand, Supplier<Plan> plain) {
+    // The body is planned twice, so no subquery in it may be too. A cutoff needs the rows.
+    boolean mayCut = !cutoffs.isOn(body) && !hasSubquery(body);
+    RowDemand rows = below.counted() && !builder.mayShipThirdLevel() ? below.listed() : below;
+    return new StoreAggregates(
+            builder, sources, leaves, body, group, rows, demand.forgets(), builder.blindRows())
+        .plan(builder.parts(body, Bound.NOTHING), mayCut ? plain : null);
+  }
+
+  private static boolean hasSubquery(Block block) {
+    return block.items().stream()
+        .anyMatch(
+            item ->
+                item.operation() instanceof Operation.Subquery
+                    || item.operation().blocks().stream().anyMatch(SubqueryPlans::hasSubquery));
+  }
+
+  /** A sort and the body below it as a {@link Reduction}; null unless that is one fragment. */
+  private @Nullable Plan sorted(Block body, Algebra.Order order, RowDemand demand, long needed) {
+    List<Part> parts = builder.parts(body, Bound.NOTHING);
     Site site = parts.size() == 1 ? parts.getFirst().site() : null;
-    if (site == null || !Reduction.applies(modifier, needed, site)) {
+    if (site == null || needed > Reduction.MAX_SORTED_ROWS) {
       return null;
     }
-    Reduction reduction = new Reduction(modifier, needed, builder.freshSlot());
+    Reduction reduction = new Reduction(order, needed, builder.freshSlot(), Plan.Group.UNCOUNTED);
     // Rows of several stores pass a DISTINCT at the gateway, which holds their terms.
     boolean forgets = demand.forgets() && Long.bitCount(site.stores()) == 1;
     RowDemand whole = new RowDemand(demand.live(), demand.distinct(), Long.MAX_VALUE, forgets);
     Plan merged =
-        reduction.atGateway(
-            builder.remote(subquery.body(), parts.getFirst(), site, whole, reduction));
+        SubqueryModifiers.apply(
+            order, builder.remote(body, parts.getFirst(), site, whole, reduction), needed);
     return forgets ? SubqueryModifiers.spilling(merged) : merged;
   }
 }

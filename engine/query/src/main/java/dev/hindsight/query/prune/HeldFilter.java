@@ -1,5 +1,6 @@
 package dev.hindsight.query.prune;
 
+import dev.hindsight.core.Region;
 import dev.hindsight.operators.KeyFilter;
 
 /** A {@link KeyFilter} that a gateway keeps up to date. It proves nothing until it is complete. */
@@ -42,6 +43,24 @@ final class HeldFilter {
   /** Whether it proves the key absent at a version. */
   boolean lacks(long hash, long version) {
     return version >= since && !filter.mayHold(hash);
+  }
+
+  /**
+   * Keeps those of some keys that it does not prove absent at a version, and counts them. No branch
+   * depends on a look-up, so their cache misses overlap.
+   */
+  int keep(int[] keys, int count, long[] hashes, long version) {
+    if (version < since) {
+      return count;
+    }
+    KeyFilter own = filter;
+    int kept = 0;
+    for (int i = 0; i < count; i++) {
+      int key = keys[i];
+      keys[kept] = key;
+      kept += hashes[key] == Region.ANY ? 1 : own.verdict(hashes[key]);
+    }
+    return kept;
   }
 
   /**

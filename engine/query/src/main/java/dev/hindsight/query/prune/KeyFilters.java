@@ -162,6 +162,10 @@ public final class KeyFilters implements MemoryAccount.Cache {
       HeldFilter subjects = places.subjects.of(shard);
       HeldFilter objects = places.objects.of(shard);
       HeldFilter pairs = places.pairs.of(shard);
+      if (count > 1 && (isOpen(subjectHashes, keys, count) || isOpen(objectHashes, keys, count))) {
+        int passed = subjects == null ? count : subjects.keep(keys, count, subjectHashes, version);
+        return objects == null ? passed : objects.keep(keys, passed, objectHashes, version);
+      }
       int kept = 0;
       for (int i = 0; i < count; i++) {
         long subject = subjectHashes[keys[i]];
@@ -175,6 +179,16 @@ public final class KeyFilters implements MemoryAccount.Cache {
       }
       return kept;
     };
+  }
+
+  /** Whether none of some keys binds a place. */
+  private static boolean isOpen(long[] hashes, int[] keys, int count) {
+    for (int i = 0; i < count; i++) {
+      if (hashes[keys[i]] != Region.ANY) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean lacks(@Nullable HeldFilter held, long hash, long version) {

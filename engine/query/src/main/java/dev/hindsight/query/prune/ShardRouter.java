@@ -46,10 +46,11 @@ public final class ShardRouter {
       return column == null ? constant : column[key];
     }
 
-    long[] hashes(ShardRun terms, int from, int to) {
+    /** Unless they are needed, they are as those of a place that is not bound. */
+    long[] hashes(ShardRun terms, int from, int to, boolean areNeeded) {
       long[] hashes = new long[to - from];
-      if (column == null) {
-        Arrays.fill(hashes, terms.hash(constant));
+      if (column == null || !areNeeded) {
+        Arrays.fill(hashes, areNeeded ? terms.hash(constant) : Region.ANY);
       } else {
         terms.hashes(column, from, hashes.length, hashes);
       }
@@ -111,8 +112,14 @@ public final class ShardRouter {
             : new Place(Terms.UNBOUND, null);
     Place graphs = place(run, pattern.graph(), keys);
 
-    long[] subjectHashes = subjects.hashes(run, first, keys.size());
-    long[] objectHashes = objects.hashes(run, first, keys.size());
+    KeyFilters.Probe filter = filter(query, filters);
+    boolean needsHashes =
+        query.footprint() != null
+            || filter != KeyFilters.Probe.NONE
+            || covers != RedundancyProofs.Probe.NONE;
+    long[] subjectHashes =
+        subjects.hashes(run, first, keys.size(), needsHashes || areSplit(layout, candidates));
+    long[] objectHashes = objects.hashes(run, first, keys.size(), needsHashes);
     long[] masks = new long[keys.size() - first];
     Arrays.fill(masks, candidates);
     narrow(masks, ofSubjects, run, subjects, first);
@@ -152,8 +159,7 @@ public final class ShardRouter {
       }
     }
     covers.narrow(masks, subjectHashes);
-    List<Target> targets =
-        targets(layout, masks, subjectHashes, objectHashes, filter(query, filters), first);
+    List<Target> targets = targets(layout, masks, subjectHashes, objectHashes, filter, first);
     if (masks.length >= KEYS_PER_REQUEST && targets.size() > 1) {
       noteSpread(query, filters, targets, masks.length);
     }
@@ -172,6 +178,15 @@ public final class ShardRouter {
         }
       }
     }
+  }
+
+  private static boolean areSplit(Layout layout, long stores) {
+    for (long rest = stores; rest != 0; rest &= rest - 1) {
+      if (layout.shardsOf(Long.numberOfTrailingZeros(rest)).size() > 1) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Takes one shard at a time, so that the look-ups in its filter overlap in memory. */

@@ -52,15 +52,23 @@ public final class Detours {
   private static final int LEAST_UNSCOUTED = 4;
 
   /** While they only agree with the plan, that rises each time, up to this many. */
-  private static final int MOST_UNSCOUTED = 1024;
+  private static final int MOST_UNSCOUTED = 4096;
 
   private static final double UNSCOUTED_GROWTH = 2;
 
-  /** The same once a detour has saved much, since then the next may too. */
+  /** The same while detours have saved more than scouts have cost since, as the next may too. */
   private static final int MOST_UNSCOUTED_WHEN_WARY = 64;
 
   private static final double UNSCOUTED_GROWTH_WHEN_WARY = 1.1;
   private static final int MAX_SCOUTED_PLANS = 16;
+
+  /** What has been saved pays for at most so many scouts that only agree. */
+  private static final int MOST_SCOUTS_PAID = 64;
+
+  /**
+   * After each guess that loses with nothing saved, twice as many runs make none, up to so many.
+   */
+  private static final int MOST_UNGUESSED_RUNS = 64;
 
   /** An order of items. How each is best joined depends on the magnitude of its rows. */
   private record Way(List<Integer> items, int magnitude) {}
@@ -98,7 +106,12 @@ public final class Detours {
   private final Map<Way, PreparedPlan> scouted = new ConcurrentHashMap<>(2);
 
   private volatile double unscouted = LEAST_UNSCOUTED;
-  private volatile boolean wary;
+
+  /** What detours have saved, less what scouts and lost guesses have cost since. */
+  private volatile double savedMicros;
+
+  private volatile int guessesLost;
+  private volatile int unguessedRuns;
 
   Detours(PreparedPlan plan, Reoptimizer reoptimizer) {
     this.plan = plan;
@@ -172,26 +185,57 @@ public final class Detours {
     return !scouted.isEmpty();
   }
 
-  void scoutsAgreed() {
+  /**
+   * Hears that scouts, at some cost, found no better way for a run of about so many entries. The
+   * threshold moves halfway there, by its logarithm, since a heavy shape has few runs to learn
+   * from.
+   */
+  void scoutsAgreed(long entries, double spentMicros) {
+    double most = spentMicros > 0 ? MOST_SCOUTS_PAID * spentMicros : savedMicros;
+    double left = Math.clamp(savedMicros - spentMicros, 0, most);
+    savedMicros = left;
+    double halfway = Math.sqrt(unscouted * (double) entries / shortList(plan.choices()));
     unscouted =
-        wary
+        left > 0
             ? Math.min(MOST_UNSCOUTED_WHEN_WARY, unscouted * UNSCOUTED_GROWTH_WHEN_WARY)
-            : Math.min(MOST_UNSCOUTED, unscouted * UNSCOUTED_GROWTH);
+            : Math.min(MOST_UNSCOUTED, UNSCOUTED_GROWTH * Math.max(unscouted, halfway));
   }
 
-  void savedMuch() {
-    wary = true;
+  void savedMuch(double micros) {
+    double saved = savedMicros + micros;
+    savedMicros = saved;
     unscouted = LEAST_UNSCOUTED;
+    guessesLost = 0;
+    unguessedRuns = 0;
+  }
+
+  /** Whether a run that begins now may guess at ways around its lists. */
+  boolean allowsGuesses() {
+    int left = unguessedRuns;
+    if (left > 0) {
+      unguessedRuns = left - 1;
+    }
+    return left == 0;
+  }
+
+  /** Hears of a guess that did some work in vain, and says whether its run may make another. */
+  boolean guessLost(double spentMicros) {
+    double left = Math.max(0, savedMicros - spentMicros);
+    savedMicros = left;
+    if (left == 0) {
+      int lost = Math.min(guessesLost + 1, Integer.numberOfTrailingZeros(MOST_UNGUESSED_RUNS));
+      guessesLost = lost;
+      unguessedRuns = 1 << lost;
+    }
+    return left > 0;
   }
 
   /** An order that has saved much is the next guess at such a list, unless the last still pays. */
-  void scoutsWon(PreparedPlan way, LongList list, boolean savedMuch) {
-    if (savedMuch) {
-      savedMuch();
-      known.compute(
-          hub(list.lookup(), list.entries()),
-          (_, old) -> old != null && old.credit > 0 ? old : new Detour(way));
-    }
+  void scoutsSaved(PreparedPlan way, LongList list, double micros) {
+    savedMuch(micros);
+    known.compute(
+        hub(list.lookup(), list.entries()),
+        (_, old) -> old != null && old.credit > 0 ? old : new Detour(way));
   }
 
   /** The entries of a list that is too short to be worth avoiding. */

@@ -81,6 +81,17 @@ final class GatewayLeaves implements Leaves {
   }
 
   @Override
+  public Operator gathering(
+      Operator rows, int[] slots, int[] keys, Operator onAll, Operator otherwise) {
+    return new GatheringOperator(rows, slots, keys, onAll, otherwise);
+  }
+
+  @Override
+  public Operator intersection(Dispatch first, Dispatch second, Closing closing) {
+    return new IntersectionOperator(remote(first), remote(second), closing);
+  }
+
+  @Override
   public Operator overlay(Dispatch stored, boolean named, int originSlot) {
     return new OverlayOperator(
         new RemoteOperator(catalog, stored, !named), stored.fragment().keys(), named, originSlot);

@@ -55,29 +55,31 @@ final class MergingOperator implements Operator {
 
   @Override
   public void prefetch(Run run, Batch input) {
-    if (input.size() < merging.leastRows()) {
+    if (merging.plain() != null && input.size() < merging.leastRows()) {
       merging.plain().prefetch(run, input);
     }
   }
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
-    if (input.size() < merging.leastRows()
-        || Arrays.stream(fragment.outputs()).anyMatch(slot -> input.column(slot) != null)
-        || run.local(this, Seen::new).repeats) {
-      return merging.plain().run(run, input, sink);
+    Operator plain = merging.plain();
+    if (plain != null
+        && (input.size() < merging.leastRows()
+            || Arrays.stream(fragment.outputs()).anyMatch(slot -> input.column(slot) != null)
+            || run.local(this, Seen::new).repeats)) {
+      return plain.run(run, input, sink);
     }
     Batch rest = input.without(merging.unread()).without(countSlots());
     int[][] kept = Arrays.stream(rest.columns()).filter(Objects::nonNull).toArray(int[][]::new);
     TupleSet groups = new TupleSet(kept.length);
     int[] numbers = new int[input.size()];
-    int[] firstRows = new int[input.size() / LEAST_ROWS_PER_GROUP + 1];
+    int[] firstRows = new int[input.size() / (plain == null ? 1 : LEAST_ROWS_PER_GROUP) + 1];
     for (int row = 0; row < numbers.length && groups.size() < firstRows.length; row++) {
       firstRows[groups.size()] = row;
       numbers[row] = groups.add(kept, row);
     }
-    if (groups.size() == firstRows.length || keysRepeat((QueryRun) run, input)) {
-      return merging.plain().run(run, input, sink);
+    if (plain != null && (groups.size() == firstRows.length || keysRepeat((QueryRun) run, input))) {
+      return plain.run(run, input, sink);
     }
     run.took(Shortcut.MERGED_KEYS);
     int outer = run.enter(dispatch.firstItem());
@@ -135,6 +137,9 @@ final class MergingOperator implements Operator {
     for (Destination target : targets) {
       remote.send(run, columns.toArray(int[][]::new), target, false, quiet, sent);
     }
+    if (merging.plain() == null && sent.size() > targets.size()) {
+      throw new IllegalStateException("keys that must be grouped together took several requests");
+    }
     long keysSent = sent.stream().mapToLong(each -> each.keys().length).sum();
     long countedBefore = remote.keysCounted(run);
     int[] groupNumbers = IntStream.range(0, groups.size()).toArray();
@@ -152,7 +157,10 @@ final class MergingOperator implements Operator {
       }
       sent.forEach(each -> each.call().stop());
       remote.countKeysOnce(run, countedBefore, keysSent, input.size());
-      if (dispatch.firstItem() < 0 && dispatch.lookup() != null && fragment.items().length == 0) {
+      if (merging.plain() != null
+          && dispatch.firstItem() < 0
+          && dispatch.lookup() != null
+          && fragment.items().length == 0) {
         // History learns a lone pattern's fan-out from the rows that pass here.
         run.count(dispatch.lookup().item(), 0, answer.unsentEntries());
       }

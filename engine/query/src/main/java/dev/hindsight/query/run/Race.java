@@ -37,6 +37,9 @@ final class Race implements ListWatch {
   /** A detour may take this much work, and that of its longest list for each of its steps. */
   private static final double PLAIN_MICROS = 3_000;
 
+  /** A guess that loses less is left to its own account. */
+  private static final double DEAR_GUESS_MICROS = 1_500;
+
   private static final int STEPS = 3;
   private static final double MOST_MICROS = 500_000;
 
@@ -84,6 +87,7 @@ final class Race implements ListWatch {
     this.plan = plan;
     this.sink = sink;
     detours = query.transaction() == null ? plan.detours() : null;
+    accepted = detours == null || detours.allowsGuesses() ? 0 : Long.MAX_VALUE;
   }
 
   @Override
@@ -117,9 +121,10 @@ final class Race implements ListWatch {
       if (guessed != null || !isMuch) {
         return guessed;
       }
+      double before = run.work().micros();
       RunStats scouted = block == null ? null : scout(ways, block, list, run, 0);
       if (scouted == null) {
-        goOn(ways, list, run);
+        goOn(ways, list, run, run.work().micros() - before);
       }
       return scouted;
     } catch (HindsightException failure) {
@@ -145,9 +150,10 @@ final class Race implements ListWatch {
     boolean isFirst = foreseenRows == 0;
     foreseenRows = PRODUCT_GROWTH * rows;
     try {
+      double before = run.work().micros();
       RunStats scouted = scout(ways, block, product, run, rows / STEPS);
       if (scouted == null && isFirst) {
-        ways.scoutsAgreed();
+        ways.scoutsAgreed(0, run.work().micros() - before);
       }
       return scouted;
     } catch (HindsightException failure) {
@@ -207,7 +213,9 @@ final class Race implements ListWatch {
     double hub = ENTRY_MICROS * list.entries();
     detour.account(tried.finished() ? hub - Math.max(sunk, spent) : -spent, hub);
     if (tried.finished() && SURPRISE * tried.work().entries() < list.entries()) {
-      ways.savedMuch();
+      ways.savedMuch(hub);
+    } else if (!tried.finished() && spent > DEAR_GUESS_MICROS && !ways.guessLost(spent)) {
+      accepted = Long.MAX_VALUE;
     }
     return tried.finished() ? tried : null;
   }
@@ -238,7 +246,12 @@ final class Race implements ListWatch {
       DetourBudget detourBudget = new DetourBudget(longest, STEPS * longest, shortList());
       RunStats stats = detour(other, detourBudget, run);
       if (stats.finished()) {
-        ways.scoutsWon(other, list, 2 * stats.work().entries() < advice.onward());
+        double saved = advice.onward() - (double) stats.work().entries();
+        if (2 * saved > advice.onward()) {
+          ways.scoutsSaved(other, list, ENTRY_MICROS * saved);
+        } else {
+          ways.scoutsAgreed((long) advice.onward(), stats.work().micros());
+        }
         return stats;
       }
       failed = advice.order().members();
@@ -251,14 +264,15 @@ final class Race implements ListWatch {
     return null;
   }
 
-  private void goOn(Detours ways, LongList list, QueryRun run) {
-    if (foreseen == 0) {
-      ways.scoutsAgreed();
-    }
+  private void goOn(Detours ways, LongList list, QueryRun run, double spentMicros) {
+    boolean isFirst = foreseen == 0;
     RemoteSampling remoteSampling = expeditionOf(run);
     double ahead =
         Math.max((double) list.entries(), remoteSampling == null ? 0 : remoteSampling.leastCost());
     foreseen = run.entriesRead() + (long) (SURPRISE * Math.min(ahead, MOST_MICROS));
+    if (isFirst) {
+      ways.scoutsAgreed(foreseen, spentMicros);
+    }
   }
 
   private RunStats detour(PreparedPlan other, DetourBudget detourBudget, QueryRun first) {

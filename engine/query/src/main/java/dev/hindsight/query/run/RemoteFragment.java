@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A fragment that stores run: how it is sent to a shard, and how the first rows are read. */
 final class RemoteFragment {
-  private static final int MAX_REQUEST_BYTES = 1 << 20;
+  static final int MAX_REQUEST_BYTES = 1 << 20;
 
   /** An answer with this much from one shard is long, however few its rows. */
   private static final int LONG_ANSWER_BYTES = 4 << 20;

@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.operators.Batch;
+import dev.hindsight.operators.FetchedLists;
 import dev.hindsight.operators.JoinTable;
 import dev.hindsight.operators.KeyedRows;
 import dev.hindsight.operators.Operator;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joins batches to a fragment that stores run.
@@ -108,6 +110,46 @@ final class RemoteOperator implements Operator {
     return join(run, input, -1L, true, sink, Math.max(entries, run.shortList()), other);
   }
 
+  /**
+   * The rows of each key of a batch. Null if they would take more than so many entries, or are too
+   * many to remember.
+   */
+  @Nullable FetchedLists lists(QueryRun run, Batch input, long entries) {
+    long mostEntries = Math.max(entries, run.shortList());
+    Memory memory = memory(run);
+    int[] numbers = ask(run, memory, input, -1L, true, mostEntries);
+    long pageBytes = run.pageBytes();
+    try {
+      if (!memory.pending.isEmpty()) {
+        List<List<Page>> pages =
+            remote.firstPages(
+                run,
+                memory.pending,
+                Math.max(1, memory.unreadKeys),
+                longRows(run, input, memory.pending.size()),
+                announced -> announced > mostEntries);
+        if (pages == null || !areComplete(pages)) {
+          discard(run);
+          return null;
+        }
+        remember(run, memory, pages, input);
+      }
+      memory.unreadKeys = 0;
+      return new FetchedLists(memory.rows, numbers);
+    } finally {
+      run.dropPages(pageBytes);
+    }
+  }
+
+  private static boolean areComplete(List<List<Page>> pages) {
+    for (List<Page> own : pages) {
+      if (!own.getLast().isLast()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Ends the run's requests, and forgets its rows. */
   private void discard(Run run) {
     if (run.existing(memoryKey) instanceof Memory memory) {
@@ -178,12 +220,7 @@ final class RemoteOperator implements Operator {
           ? join(run, input, stores, covered, sink)
           : otherwise.run(run, input, sink);
     }
-    boolean complete = true;
-    for (List<Page> own : pages) {
-      complete &= own.getLast().isLast();
-    }
-
-    if (!complete) {
+    if (!areComplete(pages)) {
 
       forget(run, memory);
       if (memory.mayLackStores && pending.stream().anyMatch(Sent::overlaps)) {
@@ -320,6 +357,7 @@ final class RemoteOperator implements Operator {
     int at = 0;
     long countedBefore = remote.keysCounted(run);
     long keysSent = 0;
+    int[] sourceEnds = new int[pages.size()];
     for (int i = 0; i < pages.size(); i++) {
       int[] keys = memory.pending.get(i).keys();
 
@@ -329,10 +367,11 @@ final class RemoteOperator implements Operator {
       }
 
       keysSent += keys.length;
+      sourceEnds[i] = at;
     }
     remote.countKeysOnce(run, countedBefore, keysSent, memory.unreadKeys);
     memory.unreadKeys = 0;
-    int kept = memory.rows.add(columns, total, memory.keys.size(), counts != null);
+    int kept = memory.rows.add(columns, sourceEnds, memory.keys.size(), counts != null);
     if (counts != null) {
       counts.keep((double) kept / total);
       if (isCoverable && kept < total) {

@@ -12,6 +12,14 @@ final class RemoteSampling {
   /** How much cheaper than going on a new start must look, since samples err. */
   private static final double MARGIN = 1.3;
 
+  /**
+   * The same where even the best order costs so many look-ups. Scouts know nothing of the filters,
+   * merges and aggregates that stores apply to such a plan, and each of those may halve its cost.
+   */
+  private static final double HEAVY_MARGIN = 3;
+
+  private static final double HEAVY_COST = 5_000;
+
   /** What the rounds of a new start cost, in look-ups for each blind row of the plan. */
   private static final double START_COST = 4;
 
@@ -67,7 +75,7 @@ final class RemoteSampling {
       return null;
     }
     leastCost = best.cost();
-    double price = MARGIN * best.cost() + startCost;
+    double price = (best.cost() < HEAVY_COST ? MARGIN : HEAVY_MARGIN) * best.cost() + startCost;
     double onward =
         Math.max(
             (double) list.entries(),

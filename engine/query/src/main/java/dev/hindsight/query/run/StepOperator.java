@@ -230,7 +230,7 @@ final class StepOperator implements Operator {
         targets[count++] = targets[row];
       }
     }
-    memory.edges.add(new int[][] {sources, targets}, count, memory.nodes.size(), false);
+    memory.edges.add(new int[][] {sources, targets}, new int[] {count}, memory.nodes.size(), false);
     long bytes = JoinTable.bytes(2, count + memory.nodes.size() - before);
     memory.bytes += bytes;
     run.reserve(bytes);

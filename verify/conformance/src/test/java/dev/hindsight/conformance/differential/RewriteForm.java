@@ -67,6 +67,7 @@ enum RewriteForm {
           Shortcut.SHORTER_LIST,
           Shortcut.INTERSECTION,
           Shortcut.INTERSECTION_SIZES,
+          Shortcut.INTERSECTION_ACROSS_STORES,
           Shortcut.SEMI_JOIN),
       "SELECT DISTINCT %var %from { %cycle %extra }",
       "SELECT ?a ?c %from { ?a %edge ?b . ?b %edge ?c FILTER %exists { ?a %edge ?c } }",
@@ -226,8 +227,22 @@ enum RewriteForm {
       "SELECT ?g (SUM(?v) AS ?n) %from { ?a %edge ?b GRAPH ?g { ?b %edge ?c . ?c :p2 ?v } } GROUP BY ?g",
       "SELECT ?a %from { ?a %edge %node FILTER %exists { %chain ?d :p2 ?v FILTER(?v > 1) } }"),
 
+  STORE_AGGREGATES(
+      Set.of(Shortcut.AGGREGATED_IN_STORE, Shortcut.DISTINCT_IN_STORE),
+      "SELECT ?d (SUM(?v) AS ?n) (ROUND(1000 * AVG(?v)) AS ?m) (%counting AS ?o) %from { ?d %edge ?b . ?a %link ?b ; :p2 ?v } GROUP BY ?d",
+      "SELECT (AVG(?v / 4e0) > 0.6 AS ?n) (SUM(?v * 0.5e0) > 7 AS ?m) (MIN(?v) AS ?o) %from { ?d %edge ?b . ?a %link ?b ; :p2 ?v FILTER(isNumeric(?v)) }",
+      "SELECT ?d (SUM(?v * 0.5e0) > 9 AS ?n) (ROUND(1000 * AVG(?v)) AS ?m) %from { ?a %link ?c ; :p2 ?v FILTER(isNumeric(?v)) ?c %edge ?b . ?b %edge ?d } GROUP BY ?d",
+      "SELECT ?c (COUNT(?v) AS ?n) (MAX(?v) AS ?m) (%ignoring AS ?o) %from { ?d %edge ?b . ?a %link ?b ; %link ?c OPTIONAL { ?a :p2 ?v } } GROUP BY ?c",
+      "SELECT ?c (COUNT(DISTINCT ?a) AS ?n) %from { ?d %edge ?b . ?a %link ?b ; %link ?c } GROUP BY ?c",
+      "SELECT ?b (COUNT(DISTINCT ?a) AS ?n) (%aggregate AS ?m) %from { ?d %edge ?b . ?a %link ?b ; %link ?c } GROUP BY ?b",
+      "SELECT ?b ?d (COUNT(DISTINCT ?a) AS ?n) (COUNT(*) AS ?m) %from { ?a %link ?b . ?b %edge ?c . ?c %edge ?d } GROUP BY ?b ?d",
+      "SELECT ?c (COUNT(DISTINCT ?a) AS ?n) %from { ?e %edge ?b . ?a %link ?b ; %link ?c . ?c %edge ?d } GROUP BY ?c",
+      "SELECT ?c (COUNT(DISTINCT ?a) AS ?n) %from { ?a %link ?b OPTIONAL { ?a %link ?c } ?c %edge ?d } GROUP BY ?c",
+      "SELECT (COUNT(DISTINCT ?a) AS ?n) (%aggregate AS ?m) %from { ?d %edge ?a . ?a %link ?b ; %link ?c }",
+      "SELECT ?b (%aggregate AS ?n) (COUNT(DISTINCT %bound) AS ?m) %from { %where } GROUP BY ?b"),
+
   FETCHED_SIDES(
-      Set.of(Shortcut.SIDE_JOIN_ACROSS_STORES),
+      Set.of(Shortcut.SIDE_JOIN_ACROSS_STORES, Shortcut.LATE_PRODUCT),
       "SELECT * %from { ?a %edge ?b . ?c %edge %node . ?c %edge ?b }",
       "SELECT DISTINCT ?a %from { %join %node %edge ?x . ?x %edge ?y . ?y %edge %bound FILTER(?x != ?y) }",
       "SELECT ?a (COUNT(*) AS ?n) %from { ?a %edge ?b %optional ?x %edge %node ; %edge %var } GROUP BY ?a",
@@ -243,6 +258,12 @@ enum RewriteForm {
       "SELECT * %from { ?a %edge ?b OPTIONAL { ?b %edge ?x } ?x %edge %node . ?b %edge ?x }",
       "SELECT * %from { ?a %edge ?b OPTIONAL { ?b %edge ?c . ?c %edge ?d . ?d %edge %node } }",
       "SELECT ?a %from { ?a :p2 ?v FILTER %exists { ?a %edge ?b GRAPH :g0 { ?b %edge %node } } }"),
+
+  PATHS_AS_REDUCERS(
+      Set.of(Shortcut.FILTERED_IN_STORE),
+      "SELECT * %from { ?a %edge ?b . ?b %path %node }",
+      "SELECT DISTINCT ?a %from { ?a %link ?b . ?b %path ?x . ?x %link+ %node }",
+      "SELECT ?b (COUNT(*) AS ?n) %from { ?a %edge ?b . ?x %maybe ?b . %node %link* ?x . %node %path ?a } GROUP BY ?b"),
 
   PRODUCTS(
       Set.of(Shortcut.PRODUCT_AVOIDED),
@@ -272,7 +293,12 @@ enum RewriteForm {
 
   /** Only about one random plan in a hundred makes a product that another order avoids. */
   int plansOnStores() {
-    return this == PRODUCTS ? 12 : 1;
+    return switch (this) {
+      case PRODUCTS -> 12;
+      // Their fragment must be a whole star, with all of its keys.
+      case STORE_AGGREGATES -> 6;
+      default -> 1;
+    };
   }
 
   /** Few random plans keep a sort key behind dear steps while its rows come in a large batch. */
