@@ -1,5 +1,6 @@
 package dev.hindsight.learning;
 
+import dev.hindsight.query.plan.SeenJoins;
 import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -79,6 +80,18 @@ class ReplanningTest extends LearningParts {
         .flatMap(List::stream)
         .filter(move -> knownClass.shape.outline.isEstimatedFromParts(move.step().item()))
         .forEach(move -> assertEquals(MEMBERS, move.fanOut(), MEMBERS * 0.1));
+  }
+
+  @Test
+  void theRowsThatARunHasSeenHoldInAnyOrder() {
+    prepare(MEMBERS_OF.formatted("big"));
+    RunStats run = inFiber(() -> engine.run(query, lookUp, 1e12, ResultSink.DISCARD));
+    Estimates seen = new SeenJoins(Estimates.CATALOG, lookUp.choices(), run.rowsOut());
+
+    Choices.Move last =
+        knownClass.cost(stores.catalog(), seen, scan.choices()).blocks().getFirst().getLast();
+
+    assertEquals(MEMBERS, last.rows() * last.fanOut(), 1);
   }
 
   @Test

@@ -71,6 +71,7 @@ public final class FaultsCommand implements Callable<Integer> {
           Feature.SOURCES,
           Feature.WARMUP,
           Feature.ROUNDS,
+          Feature.MOVES,
           Feature.REUSE);
 
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
@@ -232,6 +233,9 @@ public final class FaultsCommand implements Callable<Integer> {
     require(
         !features().contains(Feature.REUSE) || (oldRelease == null && faketime == null),
         "reuse needs this release, and clocks that run");
+    require(
+        !features().contains(Feature.MOVES) || features().contains(Feature.JOINS),
+        "moves needs joins");
     require(stores.size() > 1 || !features().contains(Feature.STREAMS), "streams needs two stores");
     require(
         urls != null || shards > 1 || !features().contains(Feature.TABLES),

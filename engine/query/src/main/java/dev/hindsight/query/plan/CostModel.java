@@ -19,6 +19,7 @@ final class CostModel {
   private static final double PAIR_MICROS = Work.PROBE_MICROS;
 
   private static final double UNKNOWN_ROWS = 100;
+  private static final double LEAST_ROWS = 1e-9;
 
   /** A gateway does not remember a longer answer from one batch to the next. */
   private static final double KEPT_ROWS = 32_768;
@@ -92,7 +93,7 @@ final class CostModel {
                 : estimates.fanOut(step, effect.fanOut);
     Slots placed = plan.placed().with(position);
     double known = estimates.leastRows(plan.block().id(), placed.fingerprint());
-    fanOut = Math.max(fanOut, known / Math.max(1, estimate.rows()));
+    fanOut = Math.max(fanOut, known / Math.max(LEAST_ROWS, estimate.rows()));
     int cells = item.variables().possible().minus(keys).size();
     RowEstimate next;
     if (item.operation() instanceof Pattern pattern) {

@@ -88,6 +88,7 @@ public final class QueryEngine {
   private final Federation federation;
   private final WorkTotals totals = new WorkTotals();
   private final LongAdder wholeStarRuns = new LongAdder();
+  private final LongAdder movedRuns = new LongAdder();
 
   public QueryEngine(Network network, Endpoints endpoints) {
     this(network, endpoints, Limits.DEFAULT);
@@ -145,6 +146,7 @@ public final class QueryEngine {
     all.put("hindsight_work_packets_total", federation.selector().packets());
     all.put("hindsight_table_answers_total", federation.selector().partAnswers.sum());
     all.put("hindsight_table_fallbacks_total", federation.selector().partFallbacks.sum());
+    all.put("hindsight_work_moved_runs_total", movedRuns.sum());
     all.put("hindsight_work_whole_star_runs_total", wholeStarRuns.sum());
     all.put("hindsight_memory_held_bytes", MemoryAccount.PROCESS.heldBytes());
     return all;
@@ -202,6 +204,9 @@ public final class QueryEngine {
               attempt > 1)) {
         sink.served(compiled.served());
         RunStats stats = run.execute(compiled, plan.outputs(), watch, proofs);
+        if (run.hasMoved()) {
+          movedRuns.increment();
+        }
         if (mayUseProofs && compiled.built().asksStores()) {
           reportStars(query, compiled.sources(), stats);
           wholeStarRuns.add(run.shortcuts().contains(Shortcut.WHOLE_STAR) ? 1 : 0);

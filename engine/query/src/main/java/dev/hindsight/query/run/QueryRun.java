@@ -105,6 +105,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private long tableBytes;
 
   private boolean sentSinceWait;
+  private boolean hasMoved;
   private final boolean isRetry;
   private boolean asksStores;
   private boolean disturbed;
@@ -185,6 +186,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   private boolean compute(Computation placed, PreparedPlan.Compiled plan, int[] outputs) {
     computation = placed;
+    hasMoved = placed.isAway();
     reportedNanos = Fiber.chargedNanos();
     return plan.operator()
         .run(
@@ -206,6 +208,11 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   int pageRows() {
     return Math.min(
         federation.limits().pageRows(), Fiber.isCrowded() ? CROWDED_PAGE_ROWS : Integer.MAX_VALUE);
+  }
+
+  /** Whether it ran on another loop than its request's. */
+  boolean hasMoved() {
+    return hasMoved;
   }
 
   /** The width of its batches. */

@@ -164,6 +164,41 @@ class RaceTest {
   }
 
   @Test
+  void scoutsThatAgreeWithALongRunStayHomeForFarLongerOnes() {
+    Detours ways = unplanned().detours();
+
+    IntStream.range(0, 3).forEach(_ -> ways.scoutsAgreed(200_000, 3_000));
+
+    assertTrue(ways.unscouted() > 200_000, () -> ways.unscouted() + " entries");
+  }
+
+  @Test
+  void scoutsGoEarlyOnlyWhileDetoursHavePaidForThem() {
+    Detours ways = unplanned().detours();
+    ways.savedMuch(30_000);
+
+    IntStream.range(0, 9).forEach(_ -> ways.scoutsAgreed(200_000, 3_000));
+    assertTrue(ways.unscouted() < 5_000);
+    IntStream.range(0, 3).forEach(_ -> ways.scoutsAgreed(200_000, 3_000));
+    assertTrue(ways.unscouted() > 200_000);
+  }
+
+  @Test
+  void dearGuessesThatKeepLosingAreMadeEverMoreSeldom() {
+    Detours ways = unplanned().detours();
+    int guesses = 0;
+
+    for (int run = 0; run < 100; run++) {
+      if (ways.allowsGuesses()) {
+        guesses++;
+        assertFalse(ways.guessLost(5_000));
+      }
+    }
+
+    assertEquals(6, guesses);
+  }
+
+  @Test
   void aFewRowsAreCheckedAndNoHubIsFetchedForThem() {
     // The town's sites are read first, so the last pattern could fetch all that each site has.
     for (String maker : List.of("maker500", "maker1")) {

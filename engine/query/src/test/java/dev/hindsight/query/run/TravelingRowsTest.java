@@ -1,5 +1,12 @@
 package dev.hindsight.query.run;
 
+import dev.hindsight.query.plan.QueryBlocks;
+import dev.hindsight.query.plan.Optimizer;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.operators.Shortcut;
+import java.util.function.IntSupplier;
+import java.util.Random;
 import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -115,6 +122,55 @@ class TravelingRowsTest {
       List<List<Term>> rows = stores.select(engine, asked, new ArrayList<>());
       assertEquals(terms.size(), rows.size());
       assertEquals(expected, new HashSet<>(rows));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 600})
+  void aKeyThatAStoreWasSeenToLackIsFoundOnceItIsWritten(int keys) {
+    try (TestFederation stores = new TestFederation(folder, 1, 1)) {
+      stores.insert(0, all(keys, it -> quad(0, "a", "p", "b" + (1000 + it))));
+      stores.insert(1, all(20_000, it -> quad(1, "b" + (1000 + 2 * it), "q", "c")));
+      stores.flush();
+      QueryEngine engine = new QueryEngine(stores, Endpoints.NONE);
+      String text = "SELECT * { <urn:x:a> <urn:x:p> ?b . ?b <urn:x:q> ?c }";
+      for (int run = 0; run < 3; run++) {
+        assertEquals(keys / 2, stores.select(engine, text, new ArrayList<>()).size());
+      }
+
+      stores.insert(1, List.of(quad(1, "b1007", "q", "c")));
+
+      assertEquals(keys / 2 + 1, stores.select(engine, text, new ArrayList<>()).size());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"?a (COUNT(*) AS ?n) %s GROUP BY ?a", "DISTINCT ?a ?b %s", "?a ?b ?c %s"})
+  void theGatewayIntersectsListsOfAnyLengthsThatStoresOverlapIn(String form) {
+    try (TestFederation stores = new TestFederation(folder, 1, 2)) {
+      Random random = new Random(1);
+      IntSupplier skewed = () -> (int) (400 * Math.pow(random.nextDouble(), 3));
+      for (int store = 0; store < 2; store++) {
+        int home = store;
+        stores.insert(
+            store,
+            all(2500, _ -> quad(home, "n" + skewed.getAsInt(), "p", "n" + skewed.getAsInt())));
+      }
+      String cycle = "{ ?a <urn:x:p> ?b . ?b <urn:x:p> ?c . ?c <urn:x:p> ?a }";
+      Query query = stores.query(Queries.parse("SELECT " + form.formatted(cycle), null));
+      QueryEngine engine = new QueryEngine(stores, Endpoints.NONE);
+      QueryBlocks blocks = QueryBlocks.of(query.shape());
+      Choices baseline = Optimizer.choose(blocks, stores.catalog(), 0, Estimates.CATALOG);
+      TestFederation.Rows rows = new TestFederation.Rows();
+
+      stores.run(engine, query, new PreparedPlan(blocks, baseline), Double.POSITIVE_INFINITY, rows);
+
+      List<List<Term>> expected =
+          stores.select(engine, query.on(stores.copy(_ -> -1L)), new ArrayList<>());
+      assertTrue(rows.shortcuts.contains(Shortcut.INTERSECTION_ACROSS_STORES));
+      assertEquals(expected.size(), rows.all.size());
+      assertEquals(new HashSet<>(expected), new HashSet<>(rows.all));
     }
   }
 

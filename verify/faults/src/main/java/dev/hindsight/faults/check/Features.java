@@ -47,6 +47,11 @@ record Features(History history, Verdict verdict) {
         answers("rankings", Route.VIEW, read -> read.view().shape() == Shape.RANKING);
       }
       case JOINS -> Web.SHAPES.forEach(this::joins);
+      case MOVES ->
+          verdict.expect(
+              Promise.EXERCISED,
+              history.copies().movedRuns() >= LEAST_REQUESTS,
+              () -> "only %d runs moved to an idle loop".formatted(history.copies().movedRuns()));
       case REASONING -> Ontology.SHAPES.forEach(this::answersByBothRoutes);
       case PATHS -> Web.PATH_SHAPES.forEach(this::answersByBothRoutes);
       case NAMED -> named();
@@ -156,7 +161,8 @@ record Features(History history, Verdict verdict) {
     if (setting.routes().contains(Route.COPY) && setting.copiesHoldAll()) {
       took(shape, Web.SHORTCUTS);
     }
-    if (setting.routes().contains(Route.STORES)) {
+    if (setting.routes().contains(Route.STORES)
+        && (shape != Shape.SALES || setting.firstStores().size() > 1)) {
       took(shape, Web.SHORTCUTS_ACROSS_STORES);
       if (setting.features().contains(Feature.TABLES)) {
         took(shape, Web.SHORTCUTS_ON_TABLES);

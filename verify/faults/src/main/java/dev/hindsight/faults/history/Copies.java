@@ -15,6 +15,7 @@ import java.util.Set;
  * @param directRounds the most rounds that one was seen to have sent straight to the members
  * @param relayedRounds the most that one was seen to have sent through relays
  * @param reusedSnapshots the most queries that one was seen to have given a reused snapshot
+ * @param movedRuns the most runs that one was seen to have moved to an idle loop
  * @param shortcuts those that they listed when they analysed each shape
  * @param unread the gateways that never finished their last read of everything
  */
@@ -27,6 +28,7 @@ public record Copies(
     long directRounds,
     long relayedRounds,
     long reusedSnapshots,
+    long movedRuns,
     Map<View.Shape, Set<String>> shortcuts,
     List<Size> sizes,
     List<Pause> pauses,

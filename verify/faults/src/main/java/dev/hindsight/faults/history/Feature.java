@@ -12,6 +12,8 @@ public enum Feature {
   GROUPS,
   /** Many-to-many joins that take shortcuts. Only its own name turns it on. */
   JOINS,
+  /** Long queries that move to a gateway's idle loop. Only its own name turns it on. */
+  MOVES,
   /** Path searches and LATERAL. Only its own name turns it on. */
   PATHS,
   /** Named queries, and reads that are conditional or wait. Only its own name turns it on. */

@@ -60,6 +60,8 @@ public record View(Shape shape, long key, int hidden) {
     CHAIN,
     /** The number of a field's entries whose topic uses their source. */
     TRIANGLES,
+    /** The sales of a list by region, its triangles of items, and a field's entries by topic. */
+    SALES,
     /** What a path reaches from all the desks of a field, without repeats. */
     FED,
     /**

@@ -40,6 +40,7 @@ public final class CopyWatch {
   private final LongAccumulator directRounds = new LongAccumulator(Math::max, 0);
   private final LongAccumulator relayedRounds = new LongAccumulator(Math::max, 0);
   private final LongAccumulator reused = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator moved = new LongAccumulator(Math::max, 0);
   private final AtomicLong rebuilds = new AtomicLong();
   private final Collection<Copies.Size> sizes = new ConcurrentLinkedQueue<>();
   private final Collection<Copies.Pause> pauses = new ConcurrentLinkedQueue<>();
@@ -71,6 +72,7 @@ public final class CopyWatch {
       directRounds.accumulate(metrics.getOrDefault("direct_rounds_total", 0L));
       relayedRounds.accumulate(metrics.getOrDefault("relayed_rounds_total", 0L));
       reused.accumulate(metrics.getOrDefault("reused_snapshots_total", 0L));
+      moved.accumulate(metrics.getOrDefault("moved_runs_total", 0L));
       sizes.add(
           new Copies.Size(
               gateway,
@@ -140,6 +142,7 @@ public final class CopyWatch {
         directRounds.get(),
         relayedRounds.get(),
         reused.get(),
+        moved.get(),
         Map.copyOf(shortcuts),
         List.copyOf(sizes),
         List.copyOf(pauses),

@@ -31,6 +31,9 @@ final class FeatureQueries {
   /** For each shape: enough for it to be answered by each route within a minute. */
   private static final double WEB_READS_PER_SECOND = 2;
 
+  /** Enough for some to find their loop busy. */
+  private static final double LONG_READS_PER_SECOND = 30;
+
   /** Several for each change of the schema, so that a kept one is used too. */
   private static final double REASONING_READS_PER_SECOND = 8;
 
@@ -87,6 +90,12 @@ final class FeatureQueries {
     }
     if (features.contains(Feature.JOINS)) {
       askOfTheWeb(Web.SHAPES, streams, features);
+    }
+    if (features.contains(Feature.MOVES)) {
+      List<Shape> longest = List.of(Shape.SALES);
+      streams.reads(
+          LONG_READS_PER_SECOND,
+          random -> withAnyRights(Web.view(longest, random), Mode.UNCACHED, random));
     }
     if (features.contains(Feature.PATHS)) {
       askOfTheWeb(Web.PATH_SHAPES, streams, features);

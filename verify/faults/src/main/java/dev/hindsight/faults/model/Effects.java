@@ -54,7 +54,7 @@ public final class Effects {
       case Change.LoadWeb _ ->
           homes.hiddenMasks().stream()
               .filter(hidden -> homes.shows(hidden, Web.HOME))
-              .forEach(hidden -> Web.ownEffects(hidden, effects::add));
+              .forEach(hidden -> Web.ownEffects(homes, hidden, effects::add));
       case Change.Classify(long kind) -> Ontology.effectsOf(kind, homes, effects::add);
       case Change.LoadRoll(int part) -> effects.add(View.ROLL, Roll.rows(part));
       case Change.Retag(int gaining, _) -> {
@@ -166,7 +166,7 @@ public final class Effects {
             ? Digest.ofRow(row)
             : group(cells.get(0), entries, Long.parseLong(cells.get(2)));
       }
-      case CHAIN, FIRST_PAGE, FIRST_USES -> {
+      case CHAIN, SALES, FIRST_PAGE, FIRST_USES -> {
         int comma = row.lastIndexOf(',');
         long count = Long.parseLong(row.substring(comma + 1));
         yield count == 0 ? Digest.ofRow(row) : Digest.ofRow(row.substring(0, comma)).times(count);

@@ -109,6 +109,7 @@ public final class Requests {
       case CASES -> expand(Cases.query(key));
       case CHAIN -> expand(Web.chain(key));
       case TRIANGLES -> expand(Web.triangles(key));
+      case SALES -> expand(Sales.query(key));
       case FED -> expand(Web.fed(key));
       case FIRST_PAGE -> expand(Web.firstPage(key));
       case CONNECTIONS -> expand(Web.connections(key));
@@ -180,7 +181,7 @@ public final class Requests {
                   .formatted(rows("D ", quads(removed)), rows("A ", with(receipt, quads(added))));
           case Change.LoadFixtures _ -> lines(with(receipt, fixtures()));
           case Change.LoadNarrowForks _ -> lines(with(receipt, quads(Forks.NARROW)));
-          case Change.LoadWeb _ -> lines(with(receipt, quads(Web.HOME, Web.triples())));
+          case Change.LoadWeb _ -> lines(with(receipt, web()));
           case Change.WriteAxioms _ ->
               "INSERT DATA " + block(with(receipt, quads(Ontology.HOME, Ontology.AXIOMS)));
           case Change.Classify(long kind) ->
@@ -333,6 +334,14 @@ public final class Requests {
 
   private Quad quad(int store, String triple) {
     return new Quad(homes.store(store), triple);
+  }
+
+  private List<Quad> web() {
+    List<Quad> all = new ArrayList<>(quads(Web.HOME, Web.triples()));
+    for (int place = 0; place < Sales.PLACES; place++) {
+      all.addAll(quads(place, Sales.triples(place)));
+    }
+    return all;
   }
 
   private List<Quad> quads(int store, List<String> triples) {

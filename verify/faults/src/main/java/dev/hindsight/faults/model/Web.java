@@ -25,14 +25,19 @@ public final class Web {
           Shape.CHAIN, List.of("merged rows", "counted branch"),
           Shape.TRIANGLES, List.of("intersection"),
           Shape.FED, List.of("merged starts"),
-          Shape.FIRST_PAGE, List.of("cutoff"));
+          Shape.FIRST_PAGE, List.of("cutoff"),
+          Shape.SALES, List.of("intersection"));
 
   /** Begins the name of a shortcut that was taken with {@code copies=off}. */
   public static final String FROM_STORES = "from the stores: ";
 
   /** The shortcuts that some shapes are built to take when they read the stores. */
   public static final Map<Shape, List<String>> SHORTCUTS_ACROSS_STORES =
-      Map.of(Shape.CHAIN, List.of(FROM_STORES + "merged keys"));
+      Map.of(
+          Shape.CHAIN,
+          List.of(FROM_STORES + "merged keys"),
+          Shape.SALES,
+          Sales.SHORTCUTS.stream().map(name -> FROM_STORES + name).toList());
 
   /** The same where a node's tables have the whole of the web's store. */
   public static final Map<Shape, List<String>> SHORTCUTS_ON_TABLES =
@@ -177,8 +182,9 @@ public final class Web {
   }
 
   /** What the web alone adds to the answers of a token that may read it. */
-  static void ownEffects(int hidden, BiConsumer<View, Digest> effects) {
+  static void ownEffects(Homes homes, int hidden, BiConsumer<View, Digest> effects) {
     for (int field = 0; field < FIELDS; field++) {
+      Sales.effects(new View(Shape.SALES, field, hidden), homes, effects);
       View view = new View(Shape.FED, field, hidden);
       IntStream.range(field * FIELD_DESKS, (field + 1) * FIELD_DESKS)
           .boxed()
@@ -222,6 +228,7 @@ public final class Web {
                 "%s,%d,%s,%s".formatted(path.getLast(), step, path.get(step), path.get(step + 1))));
       }
     }
+    effects.accept(new View(Shape.SALES, field, hidden), Digest.ofRow("topic/" + topic));
     if (topic % FED_STEP == 0) {
       effects.accept(new View(Shape.FED, field, hidden), Digest.ofRow("entry/" + entry));
     }

@@ -127,7 +127,7 @@ abstract class MadeUpHistory {
             tokenRequests,
             ruleRequests,
             cancellations,
-            new Copies(0, 0, 0, 0, 0, 0, 0, 0, shortcuts, sizes, pauses, unread),
+            new Copies(0, 0, 0, 0, 0, 0, 0, 0, 0, shortcuts, sizes, pauses, unread),
             splits,
             true,
             episodes,
