@@ -171,6 +171,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [On a slow network, a node that was seldom asked made all others look slow](seldom-asked-node-makes-others-slow.md)
 - [A baseline plan across stores multiplied unrelated rows](baseline-across-stores-multiplies-unrelated-rows.md)
+- [A restart trusted estimates that its run had disproved](restart-trusts-disproved-estimates.md)
 - [A burst of joins with a hung SERVICE passed its client's share of memory](burst-of-service-joins-passes-its-share.md)
 - [Unrelated writes emptied the result cache](cache-dropped-by-unrelated-writes.md)
 - [The result cache told a token what was written to a hidden store](cache-reveals-writes-to-hidden-stores.md)

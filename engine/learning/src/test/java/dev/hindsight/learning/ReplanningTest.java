@@ -1,6 +1,5 @@
 package dev.hindsight.learning;
 
-import dev.hindsight.query.plan.SeenJoins;
 import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -16,6 +15,7 @@ import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.PlanComparison;
+import dev.hindsight.query.plan.SeenJoins;
 import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;

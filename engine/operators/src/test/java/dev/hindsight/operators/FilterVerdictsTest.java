@@ -32,7 +32,8 @@ class FilterVerdictsTest {
   @Test
   void filtersThatComeAndGoTakeNoMoreMemory() {
     AtomicLong booked = new AtomicLong();
-    FilterVerdicts.Recent recent = new FilterVerdicts.Recent(IDS, more -> booked.addAndGet(more) > 0);
+    FilterVerdicts.Recent recent =
+        new FilterVerdicts.Recent(IDS, more -> booked.addAndGet(more) > 0);
     for (int key = 0; key < 10; key++) {
       recent.of(form(key));
     }

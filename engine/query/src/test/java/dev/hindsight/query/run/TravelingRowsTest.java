@@ -1,12 +1,5 @@
 package dev.hindsight.query.run;
 
-import dev.hindsight.query.plan.QueryBlocks;
-import dev.hindsight.query.plan.Optimizer;
-import dev.hindsight.query.plan.Estimates;
-import dev.hindsight.query.plan.Choices;
-import dev.hindsight.operators.Shortcut;
-import java.util.function.IntSupplier;
-import java.util.Random;
 import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,10 +8,15 @@ import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Degrees;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
+import dev.hindsight.query.plan.Choices;
+import dev.hindsight.query.plan.Estimates;
+import dev.hindsight.query.plan.Optimizer;
+import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Work;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Network;
@@ -28,9 +26,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -145,8 +145,7 @@ class TravelingRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"?a (COUNT(*) AS ?n) %s GROUP BY ?a", "DISTINCT ?a ?b %s", "?a ?b ?c %s"})
+  @ValueSource(strings = {"?a (COUNT(*) AS ?n) %s GROUP BY ?a", "DISTINCT ?a ?b %s", "?a ?b ?c %s"})
   void theGatewayIntersectsListsOfAnyLengthsThatStoresOverlapIn(String form) {
     try (TestFederation stores = new TestFederation(folder, 1, 2)) {
       Random random = new Random(1);

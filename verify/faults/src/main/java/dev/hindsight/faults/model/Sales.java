@@ -112,7 +112,8 @@ final class Sales {
   private static List<Integer> near(int item, IntPredicate shown) {
     return NEAR.get(item).stream()
         .filter(
-            other -> IntStream.range(0, PLACES).filter(shown).anyMatch(at -> holdsNear(at, item, other)))
+            other ->
+                IntStream.range(0, PLACES).filter(shown).anyMatch(at -> holdsNear(at, item, other)))
         .toList();
   }
 

@@ -126,7 +126,8 @@ class FeatureVerdictTest extends MadeUpHistory {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"CHAIN", "TRIANGLES", "SALES", "FED", "FIRST_PAGE", "CONNECTIONS", "FIRST_USES"})
+  @EnumSource(
+      names = {"CHAIN", "TRIANGLES", "SALES", "FED", "FIRST_PAGE", "CONNECTIONS", "FIRST_USES"})
   void aManyToManyJoinMustHoldTheEntriesOfItsVersion(View.Shape shape) {
     Change web = new Change.LoadWeb();
     Change first = new Change.Load(new Range(1, 2000));
