@@ -17,7 +17,7 @@ The simulator replays those on 80 gateways, 149 replica nodes and five members o
 | 5%; 8 ms | The same, and nearly their best steps | 36, 41 | 19; 68, 69 | 15; 59 |
 | 1.2%, and a few hosts far more; 35 ms | [0.5.0 at this size](where-the-time-goes.md) | 65, 81 | 13; 101, 125 | 10.5; 102 |
 
-The last row gives 0.5.0's shards 32; 150 at 2,000 queries a second and 37; 170 at 6,000, where the real machines had 32; 151 and 32; 197. The 48 machines lie between the last two rows. Gateways are 37% busy, and replica nodes 22%, or 47% for the busiest.
+The last row gives 0.5.0's shards 32; 150 at 2,000 queries a second and 37; 170 at 6,000, where the real machines had 32; 151 and 32; 197. The 48 machines lie between the last two rows. The trace had 3,800 queries; one of 9,800 from a later build gave a p99 of 31 for the first row, 65 and 69 for the third, and 106 and 120 for the last. Gateways are 37% busy, and replica nodes 22%, or 47% for the busiest.
 
 - **Rounds are no longer the tail.** The slowest hundredth make three. Capping every query at six had gained only 2 ms, and whole stores in place of parts 1.
 - **A head start** runs the query on the last catalog while its snapshot is taken, [as 0.1.0 did](scale.md#a-head-start-kept). It gains 3 to 10 ms, closes the gap in no row, and was not built.
@@ -49,7 +49,7 @@ These steps were rehearsed on twelve nodes with TLS, on one machine. `$W` is `--
 
 ## What may still go wrong on 1,000
 
-- The [tree for loads](many-nodes.md) has run only with three real gateways in it, and the slower passing of worn copies on no real machine.
+- The [tree for loads](many-nodes.md) has run with two levels of 36 gateways on one machine, also with a parent killed and one paused, and with three levels only in a test. The fault checker never starts enough gateways to use it. The slower passing of worn copies has not been measured.
 - Copies that fill 93% of their memory grow by about 8 MB a minute under these writes, if all of those are of their predicates. A group may then be packed anew after a quarter of an hour.
 - A gateway has 17 queries a second, and forwards half of them to some 50 peers. On a network that forgets idle routes, the rarest of those will be slow.
 - Members have room for the direct rounds of about 20,000 queries a second. The search for goodput will go through relays.
