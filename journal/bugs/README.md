@@ -465,6 +465,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Forgetting predicates ran gateways out of heap](forgetting-kills-gateways.md)
 - [A multipart `POST /data` of quads invented a graph](form-of-quads-invents-graph.md)
 - [A form's `timeout` was ignored while its text waited for memory](form-timeout-ignored-while-waiting.md)
+- [During an upgrade, a forwarded path search under `SILENT` lost its paths](forwarded-search-meets-an-old-holder.md)
 - [Many sorts on a forwarding gateway ended it](forwarded-sorts-exhaust-gateway.md)
 - [One client's fourth sorted download hung, and its first three were cut off](fourth-sorted-download-hangs.md)
 - [After a full disk, the next audit event was glued to a cut line](full-disk-glues-audit-lines.md)

@@ -158,6 +158,10 @@ public final class QueryBlocks {
     return items.stream().anyMatch(item -> item.operation() instanceof Operation.Service);
   }
 
+  public boolean searchesPaths() {
+    return items.stream().anyMatch(item -> item.operation() instanceof Operation.Search);
+  }
+
   /** The item in words, with no query's constants. */
   public String describe(int item) {
     return switch (items.get(item).operation()) {

@@ -48,6 +48,10 @@ public final class ShapeDemand {
     return callsService;
   }
 
+  public boolean searchesPaths() {
+    return blocks.searchesPaths();
+  }
+
   void update(Catalog catalog) {
     if (needs.summary != catalog.summary() || needs.layout != catalog.layout()) {
       needs = find(catalog);

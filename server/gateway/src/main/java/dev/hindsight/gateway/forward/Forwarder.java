@@ -241,6 +241,10 @@ public final class Forwarder {
           || text.length() >= CallParser.LONG_TEXT_CHARACTERS) {
         return null;
       }
+      // An earlier release takes a search for a remote call, whose failure SILENT would hide.
+      if (backend.network().level() < Release.THIRD_LEVEL && demand.searchesPaths()) {
+        return null;
+      }
       call.queries().name(parsed);
       return tryHolders(
           new Forward(

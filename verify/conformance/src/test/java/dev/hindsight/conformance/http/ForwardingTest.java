@@ -41,7 +41,11 @@ class ForwardingTest {
 
   @BeforeAll
   void learnTwoShapes(@TempDir Path folder) {
-    cluster = new SmallCluster(folder);
+    learnTwoShapesOn(new SmallCluster(folder));
+  }
+
+  private void learnTwoShapesOn(SmallCluster started) {
+    cluster = started;
     anonymous = cluster.gateways(NAMES, "root", LIMIT_BYTES);
     gateways = anonymous.stream().map(client -> client.token("root")).toList();
     for (String store : List.of("a", "b")) {
@@ -163,6 +167,34 @@ class ForwardingTest {
           assertEquals(expected.header(header), reply.header(header));
         }
       }
+    }
+  }
+
+  /**
+   * A holder of 0.5.0 would take it for a remote call, and SILENT would hide that call's failure.
+   */
+  @Test
+  void aPathSearchIsForwardedOnlyOnceTheUpgradeIsFinished(@TempDir Path folder) throws Exception {
+    String search =
+        """
+        PREFIX path: <http://www.ontotext.com/path#>
+        SELECT ?o { SERVICE SILENT path:search {
+          <urn:path> path:findPath path:shortestPath ; path:sourceNode <urn:s7> ;
+            path:destinationNode ?o ; path:startNode ?start ; path:endNode ?end .
+          SERVICE <urn:path> { ?start <urn:p0> ?end } } } ORDER BY ?o""";
+    String expected = forwarded(gateways.get(sender), values(0), "").body();
+    assertEquals(expected, forwarded(gateways.get(sender), search, "").body());
+
+    try (SmallCluster unfinished = SmallCluster.atFirstLevel(folder)) {
+      ForwardingTest earlier = new ForwardingTest();
+      earlier.learnTwoShapesOn(unfinished);
+      Client client = earlier.gateways.get(earlier.sender);
+      assertEquals(expected, forwarded(client, values(0), "").body());
+
+      Client.Reply reply = ask(client, search, "").ok();
+
+      assertEquals(expected, reply.body());
+      assertEquals("stores", reply.header("Hindsight-Served"));
     }
   }
 
