@@ -47,3 +47,36 @@ Feeding one early step's answer to the next, as a dataflow, was not built. By th
 A second simulation, with hosts that stall as the real ones did, gave the rounds less weight than the stalls. It credited up to 15 ms of the p99 to two things: choosing between two holders by their recent time, and a larger budget for hedges. Both were built, and neither can be measured on one machine.
 
 Reading that code for it showed [a fault that only a slow network has](bugs/seldom-asked-node-makes-others-slow.md).
+
+## Turning to a mirror
+
+With tables, [`thrash` had turned to a mirror late](store-tables.md#the-scenarios). The code showed two causes. A request tried three holders, which took 46 ms, and then a fourth replica that nothing had yet found silent. And a store counted as slow only once each holder did, though they were asked one after another.
+
+Now two silent holders send a mirrored part's requests to the mirror, and the part has one typical time for all its holders. My first version trusted the store again at its next answer. A log of each call showed that a store which runs for 5 ms in every 50 then lost one query in six to another try. So a store that relapses is left for half a second.
+
+| `thrash` with `copies=off` | p99 before the pauses, ms | In them | In the last 30 s of slowness | Targets met |
+|---|---|---|---|---|
+| Before, at 300 a second | 73 | 94 | 155 | 13 of 14 |
+| The first version, at 300 | 30 | 57 | 195 | 12 |
+| As built, at 150 | 45 | 66 | 253 | 13 |
+
+**These runs show no gain, and could not have shown a small one.** The machine's load was 55 to 130 on 32 cores, and the calm p99 alone varied from 30 to 73. Only unit tests show that the rules work as meant. The tail beside the slow store is not traced, nor is the miss of `staleness`. Both need an idle machine, and a run with `--table-memory 0` beside them.
+
+## CPU time
+
+The target was half of 0.5.0's CPU time with `copies=off`. **It is [unchanged](../docs/figures.md#light-queries-from-the-stores).** Of 1.8 ms a query at 1,500 a second, the writes take 0.7. This is a profile of the rest, on three nodes that each hold every shard:
+
+| Stage | Share, % |
+|---|---|
+| HTTP, JSON, event loops and the kernel | 22 |
+| Snapshots, other messages, and idle shards' upkeep | 16 |
+| In the stores: look-ups | 9 |
+| In the stores: opening a fragment, reading keys, writing pages | 16 |
+| In the gateway: routing, calls, reading pages, joining them | 14 |
+| In the gateway: other operators, and fibers | 7 |
+| Planning and learning | 8 |
+| Collector and compiler | 8 |
+
+**The floor.** The fourth and fifth rows are the direct price of asking stores: 0.33 ms, or 47 µs for each of seven requests. Without them a query would still take 1.5 ms, and the same cluster takes 1.08 on a copy. So at this rate, no design of requests reaches 0.9. Writes and snapshots would have to cost less too, as they do at higher rates.
+
+No method has over 2.1% of the profile, and a query allocates about 76 KB. The two dearest methods look up a series of terms, and wait for memory. They now follow fewer pointers, and a store finds a recurring fragment without its cache's bookkeeping. Together those had 5% of the profile, which is less than the runs differ by. Fewer rounds saved no CPU time that shows either, since the requests stay.

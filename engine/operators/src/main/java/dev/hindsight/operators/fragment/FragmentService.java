@@ -54,7 +54,7 @@ public final class FragmentService implements Network.Handler {
 
   /**
    * Small fragments that have recurred, by their ids' low bits. A read of the cache also updates
-   * its order, which costs a light request a tenth of its time. A lost update does no harm.
+   * its order, which costs a light request several microseconds. A lost update does no harm.
    */
   private final @Nullable Compiled[] recent = new Compiled[RECENT_FRAGMENTS];
 
