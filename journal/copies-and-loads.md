@@ -71,6 +71,23 @@ Up to three gateways used to follow a first load with a draft copy, and rebuild 
 | Following the load | 22.5 s | 61 s | 30 s |
 | **Building once it has ended** | 14.7 s | 38 s | 21 s |
 
-So the copy comes sooner than the followed load would have ended, and following is gone. It was also why [a small load](paced-loads.md#the-small-load) had stayed slower than in 5d7bee32.
+So the copy comes sooner than the followed load would have ended, and following is gone. It also slowed [a small load](paced-loads.md#the-small-load).
 
 Beyond three gateways, one with no load of its own took 3 s without a commit for the end. In a long load that happens all the time. It then began a copy, which later loads waited for, and replayed queries on the stores, which had store tables built. This was found by reading, before a large run. Gateways now tell each other while they have a load.
+
+At 2 million edges a load is still an eighth slower than in 5d7bee32, and takes a seventh more CPU time, spread over all nodes. That was not traced.
+
+## A first start still refuses
+
+The copy now serves 7 s after a load of 10 million edges, which leaves 28 s for replays. [It was not enough](../docs/figures.md#losing-a-node). A profile of the first six seconds of real traffic, on the node with the gateway, says why:
+
+| Share of its CPU time | On |
+|---|---|
+| 29% | Writes, of which nearly half ran in the interpreter or the first compiler's code. No replay can warm that path, since it would have to commit. |
+| 25% | The compilers |
+| 8% | Parsing and planning the real shapes |
+| 38% | Queries, and all else |
+
+The other nodes' first writes are as cold, and the driver took four times its later share of the same cores.
+
+**A restarted cluster's result depends on a race.** A gateway replays until 28 s only if the ledger took over a second to answer it. In one run the ledger was quicker, and the gateway was ready after 20.6 s and 12,000 replays. That may explain why such restarts have refused between none and 10,612. The ledger should say how long it has led; that was not built.
