@@ -62,6 +62,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Source selection](source-selection.md) | A store is skipped, and a result reused, only on a proof that holds while writes land. |
 | [Stars across stores](stars-across-stores.md) | A list of the subjects that stores share lets each answer a whole star for all the others. |
 | [Rows across stores](rows-across-stores.md) | Numbered terms travel as codes, stores merge rows across keys and filter them, and the gateway keeps lists by key. |
+| [Aggregates and races](aggregates-and-races.md) | Stores compute aggregates, the gateway intersects lists, and scouts back off on heavy plans. |
 | [Pushdown](pushdown.md) | Text filters, counts and the first rows of a sort are worked out in the shards. |
 | [Rewrites](rewrites.md) | The graph is a column, and subqueries start from their neighbours' keys. |
 | [Spilling](spilling.md) | Sorts, groups and `DISTINCT` all move to disk through one external sort. |
