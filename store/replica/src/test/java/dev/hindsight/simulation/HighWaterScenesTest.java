@@ -74,6 +74,20 @@ class HighWaterScenesTest extends Scene {
     assertTrue(isExecuted(request));
   }
 
+  @Test
+  void aGatewayDoesNotVouchForLessThanItHasJustRead() {
+    begin("a b c");
+    kill("bc");
+    waive("BC");
+    assertTrue(cluster.await(cluster.clients.snapshot(GATEWAY)).isPresent());
+    kill("a");
+    wipe("pqr");
+    cluster.putBack(cluster.emptyLedger());
+    start("bc");
+
+    assertWaitsFor("the commits that " + GATEWAY + " has seen");
+  }
+
   private Request loseAForcedStart() {
     begin("a b c");
     kill("bc");

@@ -1,5 +1,6 @@
 package dev.hindsight.ledger.client;
 
+import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.core.Decoder;
@@ -51,6 +52,7 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
 
   private volatile boolean closed;
   private volatile long registeredEra;
+  private volatile @Nullable LedgerClient followed;
   private CompletableFuture<?> registering = CompletableFuture.completedFuture(null);
 
   /**
@@ -70,8 +72,9 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
     if (closed) {
       return;
     }
-    Catalog latest = ledger.latest();
-    if (latest != null && latest.level() >= Release.SECOND_LEVEL) {
+    followed = ledger;
+    Catalog latest = latest();
+    if (latest != null) {
       CompletableFuture<?> saved = raise(HighWaterMark.of(latest));
       long era = latest.timeline().era();
       if (registeredEra != era && registering.isDone()) {
@@ -82,6 +85,13 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
       }
     }
     home.afterMicros(STEP_MICROS, () -> follow(ledger));
+  }
+
+  /** The newest catalog that this gateway may have shown to a client, if marks are kept of it. */
+  private @Nullable Catalog latest() {
+    LedgerClient ledger = followed;
+    Catalog latest = ledger == null ? null : ledger.latest();
+    return latest != null && latest.level() >= Release.SECOND_LEVEL ? latest : null;
   }
 
   /** A write is acknowledged only once this has completed. It never fails. */
@@ -106,7 +116,16 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
   }
 
   @Override
-  public synchronized CompletableFuture<byte[]> handle(byte[] request) {
+  public CompletableFuture<byte[]> handle(byte[] request) {
+    // It must not vouch for a log that lacks what a query has seen since the last step.
+    Catalog latest = latest();
+    if (latest != null) {
+      var _ = raise(HighWaterMark.of(latest));
+    }
+    return answer(request);
+  }
+
+  private synchronized CompletableFuture<byte[]> answer(byte[] request) {
     Decoder in = new Decoder(request);
     LedgerRequest.of(in);
     long seal = in.number();
