@@ -44,6 +44,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [The tail](tail.md) | On one core, the collector pauses seldom in a heap that is touched beforehand, background threads give way, and snapshot rounds overlap. |
 | [The request path](request-path.md) | A recurring text is compared with its known wording, and a reply is one buffer. The collector and the HTTP parser stay. |
 | [Less CPU time for a light query](lean-queries.md) | Heads are decoded once, terms are spelt into the answer, and joins look ahead less. The target of 0.7 is missed. |
+| [A third try at cheaper queries and quicker writes](lean-again.md) | The time of all roles, and what gained nothing. No single change is worth a tenth. |
 | [Compressing answers](compression.md) | A client that accepts zstd gets it, as one frame, and a stream's memory is booked. |
 | [Queries in batches](query-batches.md) | A busy gateway spaces its rounds by 4 ms and sleeps between them, unless that lowers its rate. |
 | [Process sizing](process-sizing.md) | Each role of a local cluster gets its own heap and collector. |

@@ -11,6 +11,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [Fault runs that miss their limits on full cores](fault-seeds-not-yet-traced.md)
 - [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
+- [After two forced starts, neither history could be chosen](neither-history-can-be-chosen.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
 - [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
 - [A serving copy that loads outgrow passes its limit by over a tenth](outgrown-copy-passes-its-slack.md)
@@ -829,6 +830,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A second rebuild brought back half of a write that the first had dropped](second-rebuild-revives-half-of-dropped-write.md)
 - [Two splits in a row deleted the store's changes](second-split-drops-change-history.md)
 - [A replica's short pause got a small burst of heavy queries refused](short-pause-refuses-heavy-burst.md)
+- [A gateway vouched for a log that lacked what it had just read](gateway-vouches-for-less-than-it-read.md)
 - [Keepers in a sibling history vouched for a waived store](sibling-history-vouches-for-a-waived-store.md)
 - [A split cuts a running answer a minute later](split-cuts-running-answer.md)
 - [`split` failed after it had split](split-fails-after-splitting.md)

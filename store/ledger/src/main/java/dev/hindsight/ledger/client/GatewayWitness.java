@@ -1,6 +1,5 @@
 package dev.hindsight.ledger.client;
 
-import org.jspecify.annotations.Nullable;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.FirstEra;
 import dev.hindsight.core.Decoder;
@@ -19,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
