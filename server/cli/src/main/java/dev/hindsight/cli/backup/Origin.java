@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param graphBases those under which that cluster has named the graphs of paths
  * @param noCopy the stores whose data must stay on their own nodes
  * @param sources those that its stores follow
+ * @param schema the graphs that it reasons by, or none if it names none
  */
 record Origin(
     String url,
@@ -32,7 +33,8 @@ record Origin(
     List<String> graphBases,
     List<String> noCopy,
     SavedQueries queries,
-    SavedSources sources) {
+    SavedSources sources,
+    List<String> schema) {
   private static final SealedFile FILE = new SealedFile("backup origin", 1);
   private static final String NAME = "origin";
 
@@ -60,7 +62,8 @@ record Origin(
         Backup.texts(listing.path("graphBases")),
         List.copyOf(stores.keySet()),
         queries,
-        SavedSources.of(client, listing.path("level").asInt()));
+        SavedSources.of(client, listing.path("level").asInt()),
+        Backup.texts(listing.path("schema")));
   }
 
   /** Null for a backup of release 0.4.0 or before. */
@@ -80,11 +83,12 @@ record Origin(
           graphBases,
           noCopy,
           in.hasMore() ? SavedQueries.decode(in) : SavedQueries.NONE,
-          in.hasMore() ? SavedSources.decode(in) : SavedSources.NONE);
+          in.hasMore() ? SavedSources.decode(in) : SavedSources.NONE,
+          in.hasMore() ? in.list(Decoder::string) : List.of());
     } catch (IOException failure) {
       throw new Damaged(
           Usage.describe(failure)
-              + "; it holds no quads, so delete it, and give this cluster the old one's --graph-base, --no-copy and named queries",
+              + "; it holds no quads, so delete it, and give this cluster the old one's --graph-base, --no-copy, --schema and named queries",
           -1);
     }
   }
@@ -97,9 +101,11 @@ record Origin(
           // They come last, where release 0.5.0 does not look.
           if (!gateways.isEmpty()
               || !queries.all().isEmpty()
-              || !sources.equals(SavedSources.NONE)) {
+              || !sources.equals(SavedSources.NONE)
+              || !schema.isEmpty()) {
             queries.encode(out.list(gateways, Encoder::string));
             sources.encode(out);
+            out.list(schema, Encoder::string);
           }
         });
   }
@@ -130,8 +136,29 @@ record Origin(
         withoutQueries(client).noCopy);
   }
 
+  /** Has another cluster reason by the same graphs, unless it has named its own. */
+  void restoreSchema(GatewayClient client) throws IOException {
+    if (schema.isEmpty()) {
+      return;
+    }
+    List<String> own = withoutQueries(client).schema;
+    if (own.isEmpty()) {
+      giveSchema(client);
+    } else if (!own.equals(schema)) {
+      System.err.println("The cluster keeps its own --schema, which differs from the backup's.");
+    }
+  }
+
+  private void giveSchema(GatewayClient client) throws IOException {
+    if (BaseBackup.listing(client).has("schema")) {
+      give(client, "schema", List.of(String.join("\n", schema)), List.of());
+    } else {
+      System.err.println("The backup's --schema is left out: it needs release 0.6.0.");
+    }
+  }
+
   /**
-   * Gives a standby both, the named queries and the sources. It fails until the standby has each
+   * Gives a standby all these, the named queries and the sources. It fails until the standby has each
    * {@code --no-copy} store.
    *
    * @param earlier what it was last given, if that is known
@@ -141,6 +168,9 @@ record Origin(
     giveGraphBases(client);
     queries.follow(client, earlier == null ? SavedQueries.NONE : earlier.queries);
     sources.mirror(client, withoutQueries(client).sources);
+    if (!schema.equals(earlier == null ? List.of() : earlier.schema)) {
+      giveSchema(client);
+    }
   }
 
   private static void give(

@@ -140,6 +140,7 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress, 
           keys(backup);
           if (store == null && origin != null) {
             origin.queries().restore(client);
+            origin.restoreSchema(client);
           }
           return true;
         });

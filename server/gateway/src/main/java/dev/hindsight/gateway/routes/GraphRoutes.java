@@ -112,6 +112,10 @@ final class GraphRoutes {
       inherit(call, "base", RestoredState::addGraphBase);
       return;
     }
+    if (exchange.path().equals("/claim/schema")) {
+      inherit(call, "schema", RestoredState::setSchema);
+      return;
+    }
     if (exchange.path().equals("/claim/no-copy")) {
       inherit(call, "no-copy", RestoredState::confine);
       return;

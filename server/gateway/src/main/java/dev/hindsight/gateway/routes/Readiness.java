@@ -7,6 +7,7 @@ import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LegacyStrayGraphs;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.catalog.SchemaGraphs;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.catalog.Timeline;
@@ -222,6 +223,8 @@ public final class Readiness {
     if (catalog == null) {
       throw new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "the ledger is unreachable");
     }
+    // The names of its graphs may belong to any store.
+    List<Term> schema = rights.read() == Rights.ALL ? SchemaGraphs.in(catalog) : null;
     List<?> stores =
         survey.stores().stream()
             .filter(store -> rights.canRead(store.id()))
@@ -271,6 +274,8 @@ public final class Readiness {
                 nodeDirectory.gateways(),
                 "graphBases",
                 graphBases,
+                "schema",
+                schema == null ? List.of() : schema.stream().map(Term::text).toList(),
                 "retired",
                 Standby.isRetired(catalog),
                 "lastDrop",

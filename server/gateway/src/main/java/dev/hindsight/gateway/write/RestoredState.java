@@ -3,6 +3,7 @@ package dev.hindsight.gateway.write;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Confinement;
+import dev.hindsight.catalog.SchemaGraphs;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -60,6 +61,12 @@ public final class RestoredState {
     Store store = call.rights().writableStore(call.catalog().layout(), name);
     Change.Setting all = new Confinement(List.of(store.name())).asOf(call.catalog()).asSetting();
     return set(call, all.key(), all.value());
+  }
+
+  /** Names the schema's graphs, one on each line, and returns the version. */
+  public static long setSchema(Call call, String graphs) {
+    Change.Setting schema = SchemaGraphs.asSetting(graphs.lines().map(TermRules::iri).toList());
+    return set(call, schema.key(), schema.value());
   }
 
   private static long set(Call call, String key, String value) {

@@ -21,7 +21,7 @@ final class Proxies {
   private static final String NEW_REQUESTS =
       "/claim/.*|/keys/expired.*|/keys\\?store=[^&]*&store=.*";
   private static final String NEW_FIELDS =
-      "\"level\":\\d+,|\"graphBases\":\\[[^]]*],|\"noCopy\":\\w+,";
+      "\"level\":\\d+,|\"(graphBases|schema)\":\\[[^]]*],|\"noCopy\":\\w+,";
 
   private Proxies() {}
 
