@@ -24,7 +24,7 @@ The first version was right but slow with many paths. The search scanned all ste
 | Refuse those of up to eight | 7,600 ms | 410 ms |
 | Refuse those of up to four over any edge, both ways | 31,500 ms | 850 ms |
 
-Refusing all paths of up to eight over any edge still takes 9 s, since it reads and sorts the whole graph before it counts. Counting at each smaller length would refuse sooner, and cost every search that succeeds up to twice as much.
+Refusing all paths of up to eight over any edge still took 9 s, since it read and sorted the whole graph before it counted. So a large search now [counts at each smaller length](bugs/too-many-paths-are-refused-late.md), and that takes under 1.5 s. Counting the paths of up to six edges then took 340 to 580 ms on four busy cores. The search also [remembers its dead ends](bugs/path-search-wanders-in-dead-ends.md).
 
 Many pairs of ends are searched one after another, and share the edges that they read. From the stores each pair still takes its own round trips: the distances from warfarin to 857 diseases took 140 ms on one machine.
 

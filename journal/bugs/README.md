@@ -162,6 +162,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
 - [A sort that had little room could not merge what it had written](crowded-sort-cannot-merge.md)
+- [A search for all paths tried every order of a region with no way out](path-search-wanders-in-dead-ends.md)
+- [Too many paths were refused only after the whole graph was read](too-many-paths-are-refused-late.md)
 - [A very large `BIND` behind a join or a subquery broke the answer off](large-bind-behind-join-breaks-off.md)
 - [An overloaded store gave timeouts, not refusals](overloaded-store-gives-timeouts.md)
 - [A large `BIND` on a scan filled a replica](replica-keeps-computed-terms.md)
@@ -270,6 +272,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [`backup --follow` exited after three drops](backup-follower-exits-after-drops.md)
 - [A backup's list of graphs was older than its data](backup-lists-graphs-of-an-older-version.md)
 - [A backup of a standby kept keys that the standby had given up](backup-of-a-standby-keeps-freed-keys.md)
+- [A restored cluster reasoned by every graph](backup-omits-the-schema-graphs.md)
 - [A running backup kept its primary's first graph bases](backup-origin-goes-stale.md)
 - [A growing backup never noticed changed bytes](backup-overlooks-its-own-damage.md)
 - [A graph with a non-ASCII blank label made a backup useless](backup-with-accented-blank-graph.md)

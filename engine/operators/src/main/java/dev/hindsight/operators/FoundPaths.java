@@ -18,11 +18,13 @@ final class FoundPaths {
   // The path in hand: its nodes, and the places of its steps.
   private final BitSet onPath = new BitSet();
   private final BookedInts places;
+  private final DeadEnds deadEnds;
 
   FoundPaths(SearchedEdges edges, BookedInts.Booking memory) {
     this.edges = edges;
     this.memory = memory;
     places = memory.list();
+    deadEnds = new DeadEnds(memory);
   }
 
   boolean isEmpty() {
@@ -53,25 +55,35 @@ final class FoundPaths {
       }
       if (place < 0) {
         place = places.get(places.size() - 1);
+        int last = PathSteps.head(edges, steps.at(place));
+        deadEnds.leave(last, stepsLeft(steps, maxLength, places.size()));
         places.truncate(places.size() - 1);
-        onPath.clear(PathSteps.head(edges, steps.at(place)));
+        onPath.clear(last);
         place = steps.next(place);
         continue;
       }
       int head = PathSteps.head(edges, steps.at(place));
       int length = places.size() + 1;
-      if (onPath.get(head)) {
+      if (onPath.get(head) || deadEnds.excludes(head, stepsLeft(steps, maxLength, length))) {
         place = steps.next(place);
         continue;
       }
       places.add(place);
       onPath.set(head);
-      if (length >= minLength && isEnd.test(head)) {
+      boolean ends = isEnd.test(head);
+      deadEnds.enter(ends);
+      if (ends && length >= minLength) {
         add(steps);
       }
       place = steps.first(head);
     }
     onPath.clear(source);
+    deadEnds.clear();
+  }
+
+  /** A limit that no path could reach leaves as many after any length, so a failure is final. */
+  private static int stepsLeft(PathSteps steps, int maxLength, int length) {
+    return maxLength >= steps.size() ? Integer.MAX_VALUE : maxLength - length;
   }
 
   private void add(PathSteps steps) {

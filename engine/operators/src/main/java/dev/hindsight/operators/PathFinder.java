@@ -24,6 +24,12 @@ final class PathFinder {
   /** A level may read this many times the edges that the other end expects for its own. */
   private static final int PATIENCE = 2;
 
+  /** Once a search has followed so many edges, it counts its shorter paths before it goes on. */
+  private static final int MANY_EDGES = 50_000;
+
+  /** A graph with too many paths nearly always has too many of up to this length. */
+  private static final int LONGEST_COUNTED = 12;
+
   /** Hears of a node at the far end of some shortest paths. */
   interface Distances {
     boolean accept(int source, int destination, int length);
@@ -198,7 +204,8 @@ final class PathFinder {
             step ->
                 !onlyShortest
                     || levels.distance(head(step)) - levels.distance(tail(step)) == outward,
-            source == ANY ? levels::distance : _ -> 0);
+            source == ANY ? levels::distance : _ -> 0,
+            memory);
     if (source != ANY) {
       found.addFrom(source, steps, query.minLength(), query.maxLength(), _ -> true);
       return;
@@ -218,18 +225,38 @@ final class PathFinder {
     if (source == destination) {
       return;
     }
-    while (canGoOn(maxLength)) {
+    for (int length = minLength; length < maxLength && length <= LONGEST_COUNTED; length++) {
+      readUpTo(length);
+      if (forward.followed() + backward.followed() > MANY_EDGES) {
+        // This fails if these are too many already, which spares the reading of the rest.
+        try (BookedInts.Booking scratch = new BookedInts.Booking(edges.run)) {
+          listRead(minLength, length, new FoundPaths(edges, scratch), scratch);
+        }
+      }
+    }
+    readUpTo(maxLength);
+    listRead(minLength, maxLength, found, memory);
+  }
+
+  private void readUpTo(int length) {
+    while (canGoOn(length)) {
       advanceEither();
     }
-    BookedInts before = distancesFrom(source, 1, maxLength);
-    BookedInts after = distancesFrom(destination, -1, maxLength);
+  }
+
+  /** Lists the paths between the two ends, over the edges that have been read. */
+  private void listRead(
+      int minLength, int maxLength, FoundPaths found, BookedInts.Booking booking) {
+    BookedInts before = distancesFrom(source, 1, maxLength, booking);
+    BookedInts after = distancesFrom(destination, -1, maxLength, booking);
     PathSteps steps =
         sorted(
             step ->
                 before.get(tail(step)) > 0
                     && after.get(head(step)) > 0
                     && before.get(tail(step)) + after.get(head(step)) - 1 <= maxLength,
-            node -> after.get(node) - 1);
+            node -> after.get(node) - 1,
+            booking);
     found.addFrom(source, steps, minLength, maxLength, node -> node == destination);
   }
 
@@ -238,8 +265,9 @@ final class PathFinder {
    *
    * @param direction 1 to follow the steps, and -1 to go against them
    */
-  private BookedInts distancesFrom(int end, int direction, int maxLength) {
-    BookedInts depths = memory.list();
+  private BookedInts distancesFrom(
+      int end, int direction, int maxLength, BookedInts.Booking booking) {
+    BookedInts depths = booking.list();
     try (BookedInts.Booking scratch = new BookedInts.Booking(edges.run)) {
       BookedInts last = scratch.list();
       BookedInts previous = scratch.list();
@@ -268,15 +296,16 @@ final class PathFinder {
     return depths;
   }
 
-  private PathSteps sorted(IntPredicate isUseful, IntUnaryOperator remaining) {
-    BookedInts useful = memory.list();
+  private PathSteps sorted(
+      IntPredicate isUseful, IntUnaryOperator remaining, BookedInts.Booking booking) {
+    BookedInts useful = booking.list();
     forEachStep(
         step -> {
           if (isUseful.test(step)) {
             useful.add(step);
           }
         });
-    return new PathSteps(edges, query.labels().size(), useful, remaining, memory);
+    return new PathSteps(edges, query.labels().size(), useful, remaining, booking);
   }
 
   /** Those that have been read, but none that enters the source or leaves the destination. */

@@ -106,6 +106,10 @@ final class PathSteps {
     return remaining.applyAsInt(head(edges, steps[place]));
   }
 
+  int size() {
+    return steps.length;
+  }
+
   int at(int place) {
     return steps[place];
   }

@@ -47,6 +47,11 @@ final class SearchLevels {
     return frontier;
   }
 
+  /** How many edges it has followed. */
+  long followed() {
+    return followed;
+  }
+
   boolean hasExpanded(int node) {
     int distance = distance(node);
     return distance >= 0 && distance < depth;

@@ -158,8 +158,8 @@ record Origin(
   }
 
   /**
-   * Gives a standby all these, the named queries and the sources. It fails until the standby has each
-   * {@code --no-copy} store.
+   * Gives a standby all these, the named queries and the sources. It fails until the standby has
+   * each {@code --no-copy} store.
    *
    * @param earlier what it was last given, if that is known
    */

@@ -147,6 +147,37 @@ class PathSearchTest extends OnSmallCluster {
     assertEquals(List.of("20"), rows("SELECT ?n { " + search("distance", settings) + " }"));
   }
 
+  /** Links each of the nodes n0, n1 and so on to all of them. */
+  private void addClique(int size) {
+    load(
+        "a",
+        IntStream.range(0, size * size)
+            .mapToObj(i -> "<urn:n%d> <urn:p> <urn:n%d> .\n".formatted(i / size, i % size))
+            .collect(Collectors.joining()));
+  }
+
+  /** The only way out of the clique is the node by which a path has entered it. */
+  @ParameterizedTest
+  @CsvSource({"-1", "25"})
+  void aRegionWithNoWayOutIsNotTriedInEveryOrder(int most) {
+    addClique(30);
+    client.update(PREFIXES + "INSERT DATA { GRAPH <urn:store:a> { :x :p :n0 . :n0 :p :y } }").ok();
+    String ends = "path:sourceNode :x ; path:destinationNode :y ; path:maxPathLength " + most;
+    assertEquals(
+        List.of("n0,y", "x,n0"),
+        rows("SELECT ?s ?e { %s }".formatted(search("allPaths", ends + " ; " + EDGES))));
+  }
+
+  /** A million of the longest paths would not fit in memory. */
+  @Test
+  void tooManyPathsAreNoticedAmongTheShortOnes() {
+    addClique(400);
+    String ends = "path:sourceNode :n0 ; path:destinationNode :n99 ; path:maxPathLength -1";
+    assertEquals(
+        "400 LIMIT_EXCEEDED",
+        client.query(PREFIXES + "SELECT * { " + search("allPaths", ends) + " }").problem());
+  }
+
   /** Both ends have levels that are too large to be read at the first try. */
   @Test
   void aSearchBetweenTwoHubsFindsEveryPath() {

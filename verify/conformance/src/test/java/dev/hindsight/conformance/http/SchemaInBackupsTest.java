@@ -24,11 +24,15 @@ class SchemaInBackupsTest extends OnTwoClusters {
       """;
 
   private static void setSchema(SmallCluster cluster, String... graphs) {
-    cluster.ledger().amend(SchemaGraphs.asSetting(Stream.of(graphs).map(Term::iri).toList())).join();
+    cluster
+        .ledger()
+        .amend(SchemaGraphs.asSetting(Stream.of(graphs).map(Term::iri).toList()))
+        .join();
   }
 
   private static boolean entails(Client at, String type) {
-    String query = URLEncoder.encode("ASK { <urn:x> a <urn:" + type + "> }", StandardCharsets.UTF_8);
+    String query =
+        URLEncoder.encode("ASK { <urn:x> a <urn:" + type + "> }", StandardCharsets.UTF_8);
     return at.get("/sparql?reasoning=true&query=" + query).json().path("boolean").asBoolean();
   }
 
