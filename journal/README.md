@@ -161,7 +161,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Early refusals](early-refusals.md) | A query is refused before it is decoded, and a proxy's queue counts. |
 | [When to shed](shedding.md) | A queue is shed only if it does not drain, and waiting for a snapshot is no backlog. |
 | [A pace for admitted work](pace.md) | A request that was let in goes first while it is behind the pace that ends it in time. |
-| [Judging a query by its own progress](progress-check.md) | On a starved loop, a query that may be slow is refused at 0.4 s if it has got too little done. |
+| [Judging a query by its own progress](progress-check.md) | On a starved loop, a query of a slow shape is refused at 0.4 s if it has got too little done. |
 | [Heavy queries that waited](heavy-queries-wait.md) | Long fibers rest only for requests that need other cores, and a long run on a copy moves to an idle loop. |
 | [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |
 | [Held loops](held-loops.md) | A watch finds code that holds an event loop, and cursors give way. |

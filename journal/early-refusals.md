@@ -51,6 +51,8 @@ The early path and the new cap were measured only together. A refusal now takes 
 
 **Refusals are now prompt, but no more is served,** and in the quietest pair a quarter less. So the half that one loop served above does not carry over, and the target of 60% is missed. Here writes are 5% of the whole surge and are not shed, which the runs above left out. That is a likely cause, and was not isolated.
 
+Two later runs on four cores, with the driver on four others, served 44% and 39% at five times the peak, with a refusals' p99 of 55 and 68 ms. In a profile of the second, sending refusals took 30% of the gateway's loops, and writes took about a quarter of all CPU time. So only shedding writes with their client's queries could give 60%, and [that was removed as a bug](bugs/own-queries-get-writes-refused.md).
+
 ## What is left
 
 - At five times the peak, refusals take 45% of the loop, and most of that is the kernel's.

@@ -1,6 +1,6 @@
 # Judging a query by its own progress
 
-**Decision.** On a starved loop, a query that may be slow is judged at the age of 0.4 s by the speed that it has had. A slow shape is also judged as soon as it is parsed, and before it waits for a view's fill.
+**Decision.** On a starved loop, a query whose shape has been slow is judged at the age of 0.4 s by the speed that it has had. A slow shape is also judged as soon as it is parsed, and before it waits for a view's fill.
 
 ## The problem
 
@@ -29,7 +29,7 @@ The columns count reads that took over 3, 5, 7 and 8.5 s. Each row is one run. R
 | Two on six | Before | 2,466 | 103 | 44 | 20 | 9 |
 | | The progress check, with a guess of a third of a second | 2,581 | 70 | 15 | 7 | 3 |
 | Two on seven | Before | 1,051 | 30 | 8 | 0 | 0 |
-| | **As kept:** also for a shape with one slow run in two minutes, and for a query that has not yet been parsed | 1,041 | 5 | 0 | 0 | 0 |
+| | Also for a shape with one slow run in two minutes, and for a query that has not yet been parsed | 1,041 | 5 | 0 | 0 | 0 |
 
 `StarvedLoopTest` has two harsher cases than it asserts. In 40 minutes of virtual time they had 23 and 19 late requests before, and 1 and 2 with the check for slow shapes.
 
@@ -41,8 +41,11 @@ The columns count reads that took over 3, 5, 7 and 8.5 s. Each row is one run. R
 
 It needs a starved loop, another request on that loop, and a refusal of the same client in the last 30 s. Otherwise a paused store, or a lone query on a busy machine, would be told of an overload. With the default `timeout` of five minutes, it refuses only a query that has next to no speed and a shape known to need most of a second.
 
+It also needs a shape that has had a heavy run, or a slow one that was not among its first, and it is skipped if the loop gets to it after 0.55 s. The last row of the table had neither limit. With that build, two other fault tests each failed on a slow host with one 429 after 1.1 or 1.2 s, for a light query in the load's first seconds. Those runs had no trace, but the message was this check's, which two older rules share. The narrower check is the one that is kept, and it is not in the table.
+
 ## Wrong guesses
 
+- That a loop may count as starved for every rule until 3 s after its last bad moment. A quick run of a heavy shape was then refused in `CallTest`, on a busy host. Only the new rules remember for that long.
 - That a shape's mean cost says what this run needs. With it, virtual time had 6 late requests where it had had none.
 - That weighing every query on the last catalog is enough. Reads of past versions and forwarded ones do not take that way.
 

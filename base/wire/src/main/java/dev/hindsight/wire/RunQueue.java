@@ -249,6 +249,11 @@ public final class RunQueue {
 
   /** Whether the loop has lately had a core for less than half of the time that it wanted one. */
   public boolean isShortOfCore(long now) {
+    return coreShare < 0.5 && now - meteredNanos < STARVED_NANOS;
+  }
+
+  /** Whether it has been {@linkplain #isShortOfCore short of its core} at any time just now. */
+  public boolean wasShortOfCore(long now) {
     return now - shortOfCoreNanos < STARVED_NANOS;
   }
 

@@ -41,7 +41,6 @@ public abstract class Job implements Congestion, AutoCloseable {
 
   private @Nullable StorePermits stores;
   private String shape = "";
-  private boolean hasBegun;
   private boolean judgedAsSlow;
   private @Nullable ProgressCheck progressCheck;
   private LongSupplier queueClock = () -> 0;
@@ -122,16 +121,12 @@ public abstract class Job implements Congestion, AutoCloseable {
     kind = as;
     resources.entered(as, now);
     placed.run();
-    if (isStarved()) {
-      checkProgressSoon();
-    }
     // A query that is likely to be refused if it is slow must be weighed while it is young.
     if (!isRationed()) {
       setWaiting(true);
       Fiber.queueUp();
       setWaiting(false);
     }
-    hasBegun = true;
   }
 
   private ClientShare shareOf(Kind of) {
@@ -314,21 +309,9 @@ public abstract class Job implements Congestion, AutoCloseable {
     }
   }
 
-  /** Empty until its text has been parsed. */
-  final String shape() {
-    return shape;
-  }
-
-  /** False for a request that has begun and is no query, such as one that waits for changes. */
-  final boolean mayBeSlowQuery() {
-    return shape.isEmpty()
-        ? !hasBegun
-        : judgedAsSlow || !admission.costs.isAlwaysQuick(shape, Time.nanos());
-  }
-
   private void checkProgressSoon() {
-    if (progressCheck == null && isQuery()) {
-      progressCheck = new ProgressCheck(this, resources, clientQueues.client());
+    if (progressCheck == null && isQuery() && admission.costs.hasBeenSlow(shape, Time.nanos())) {
+      progressCheck = new ProgressCheck(this, resources, clientQueues.client(), shape);
     }
   }
 
@@ -342,9 +325,9 @@ public abstract class Job implements Congestion, AutoCloseable {
         || isRationed();
   }
 
-  /** Whether its loop is short of its core. */
+  /** Whether its loop has been short of its core in the last seconds. */
   final boolean isStarved() {
-    return RunQueue.of(resources.loop).isShortOfCore(Time.nanos());
+    return RunQueue.of(resources.loop).wasShortOfCore(Time.nanos());
   }
 
   /**
@@ -353,8 +336,11 @@ public abstract class Job implements Congestion, AutoCloseable {
    */
   public final void foresee(String itsShape) {
     shape = itsShape;
-    if (isQuery() && isStarved() && admission.costs.isSlow(itsShape)) {
-      judgeAsSlow();
+    if (isQuery() && isStarved()) {
+      if (admission.costs.isSlow(itsShape)) {
+        judgeAsSlow();
+      }
+      checkProgressSoon();
     }
   }
 

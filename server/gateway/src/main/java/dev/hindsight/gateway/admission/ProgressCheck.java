@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.LATEST_PROGRESS_CHECK_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.PROGRESS_CHECK_NANOS;
 
 import dev.hindsight.core.Time;
@@ -18,11 +19,13 @@ final class ProgressCheck {
   private final Job job;
   private final LoopResources resources;
   private final Client client;
+  private final String shape;
   private final LongSupplier workClock = Fiber.workClock();
   private final Future<?> timer;
 
   /** For the query's fiber. */
-  ProgressCheck(Job job, LoopResources resources, Client client) {
+  ProgressCheck(Job job, LoopResources resources, Client client, String shape) {
+    this.shape = shape;
     this.job = job;
     this.resources = resources;
     this.client = client;
@@ -34,14 +37,13 @@ final class ProgressCheck {
   private void judge() {
     long doneNanos = workClock.getAsLong();
     if (job.isRefusable()
+        && job.ageNanos() < LATEST_PROGRESS_CHECK_NANOS
         && job.isStarved()
-        && job.mayBeSlowQuery()
         && !resources.hasOneInHand()
         && !client.isLimited()
         && client.wasLatelyRefused(Time.nanos())
         && AdmissionPolicy.refuses(
-            new Forecast.Progress(
-                doneNanos, job.admission.costs.slowRunNanos(job.shape(), doneNanos)),
+            new Forecast.Progress(doneNanos, job.admission.costs.slowRunNanos(shape, doneNanos)),
             job.ageNanos(),
             job.leftNanos())) {
       job.stop(job.admission.snapshots().explain(resources.slow.refusal));

@@ -60,10 +60,14 @@ public final class QueryRuns {
       return becomeHeavy(own, true);
     }
     // On a starved loop it would be too old to refuse by the time that it proved heavy.
-    if (own.meter.mayProveHeavy() && job.isStarved()) {
+    if (own.meter.mayProveHeavy() && isStarved()) {
       takePermit(own, false);
     }
     return false;
+  }
+
+  private boolean isStarved() {
+    return RunQueue.of(resources.loop).isShortOfCore(Time.nanos());
   }
 
   /** Ends the timing of the latest query. One that it ran inside of is timed on. */
@@ -134,7 +138,7 @@ public final class QueryRuns {
     permit.report(usedNanos, meter.leftNanos(usedNanos), speed);
     long leftNanos = job.leftNanos();
     // The earliest deadline goes first there, so the pace so far says little of the rest.
-    boolean awaitsItsTurn = usedNanos < Pace.guessedNanos(job.allowedNanos()) && job.isStarved();
+    boolean awaitsItsTurn = usedNanos < Pace.guessedNanos(job.allowedNanos()) && isStarved();
     if (!job.isAnswering()
         && !awaitsItsTurn
         && job.isHeldUp()

@@ -63,10 +63,10 @@ final class ShapeCosts {
     return costs.getOrDefault(shape, UNKNOWN).meanNanos >= QUICK_NANOS;
   }
 
-  /** Whether a shape has run, and none of its runs has lately been far from quick. */
-  boolean isAlwaysQuick(String shape, long now) {
+  /** Whether a shape has had a heavy run, or lately one that was far from quick and not cold. */
+  boolean hasBeenSlow(String shape, long now) {
     Cost cost = costs.get(shape);
-    return cost != null && now - cost.suspectUntilNanos >= 0;
+    return cost != null && (cost.heavyNanos > 0 || now - cost.suspectUntilNanos < 0);
   }
 
   /** All the work that a run may need which has done some, and is not known to be a quick one. */

@@ -132,6 +132,9 @@ public final class Thresholds {
   /** At this age a slow query on a starved loop is judged by the speed that it has had. */
   static final long PROGRESS_CHECK_NANOS = 400 * MILLI;
 
+  /** A loop that gets to the check later than this is too slow to deliver a quick refusal. */
+  static final long LATEST_PROGRESS_CHECK_NANOS = 550 * MILLI;
+
   /** It is judged so only if its client has been refused within this time. */
   static final long LATELY_REFUSED_NANOS = 30 * SECOND;
 

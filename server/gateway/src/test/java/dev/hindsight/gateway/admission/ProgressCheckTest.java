@@ -22,6 +22,7 @@ class ProgressCheckTest {
   private double coreShare = 0.2;
   private long timeoutNanos = 10 * SECOND;
   private boolean isQuery = true;
+  private boolean shapeHasBeenSlow = true;
   private long snapshotNanos = 5 * MILLI;
   private long pageNanos = SECOND;
   private boolean hasCompany = true;
@@ -90,6 +91,11 @@ class ProgressCheckTest {
 
   private long refusalAgeOn(VirtualLoop loop) {
     Admission admission = new Admission(loop, _ -> CompletableFuture.completedFuture(false));
+    if (shapeHasBeenSlow) {
+      for (int run = 0; run < 2; run++) {
+        admission.costs.weigh("search", 0, new Client("b")).end(90 * MILLI, true, false);
+      }
+    }
     for (int step = 0; step < 200; step++) {
       loop.compute(MILLI);
       loop.stall((long) (MILLI / coreShare - MILLI));
@@ -132,6 +138,12 @@ class ProgressCheckTest {
   @Test
   void aRequestThatWaitsForChangesIsAnswered() {
     isQuery = false;
+    assertEquals(NOT_REFUSED, refusalAge());
+  }
+
+  @Test
+  void aShapesFirstRunIsAnswered() {
+    shapeHasBeenSlow = false;
     assertEquals(NOT_REFUSED, refusalAge());
   }
 

@@ -54,11 +54,11 @@ class ShapeCostsTest {
   @Test
   void oneSlowRunAmongManyQuickOnesIsRememberedForAWhile() {
     run("a", analyst, 1);
-    assertTrue(costs.isAlwaysQuick("a", Time.nanos()));
+    assertFalse(costs.hasBeenSlow("a", Time.nanos()));
     run("a", analyst, 50);
     IntStream.range(0, 100).forEach(_ -> run("a", analyst, 1));
-    assertFalse(costs.isAlwaysQuick("a", Time.nanos()));
-    assertTrue(costs.isAlwaysQuick("a", Time.nanos() + 600_000 * MILLI));
+    assertTrue(costs.hasBeenSlow("a", Time.nanos()));
+    assertFalse(costs.hasBeenSlow("a", Time.nanos() + 600_000 * MILLI));
   }
 
   @Test
