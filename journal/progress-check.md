@@ -45,7 +45,7 @@ It also needs a shape that has had a heavy run, or a slow one that was not among
 
 ## Wrong guesses
 
-- That a loop may count as starved for every rule until 3 s after its last bad moment. A quick run of a heavy shape was then refused in `CallTest`, on a busy host. Only the new rules remember for that long.
+- That `CallTest` failed on a busy host because a loop counted as starved for 3 s after its last bad moment. Only the new rules now remember for that long, and it failed again. It spun for 1.2 s on a shared core, and a starved loop has always judged each run of a heavy shape as a heavy one. It now charges that time without spinning, and is skipped if its loop is starved even so.
 - That a shape's mean cost says what this run needs. With it, virtual time had 6 late requests where it had had none.
 - That weighing every query on the last catalog is enough. Reads of past versions and forwarded ones do not take that way.
 

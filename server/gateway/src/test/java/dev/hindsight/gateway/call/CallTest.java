@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.admission.Thresholds;
@@ -16,6 +18,7 @@ import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.RunQueue;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -394,10 +397,18 @@ class CallTest extends OnOneCall {
 
   @Test
   void aQuickRunOfSuchAShapeDoesNotWaitForHeavyQueries() throws Exception {
-    runSlowly(3);
+    for (int run = 0; run < 3; run++) {
+      ask(call -> admit(call).congestion().worked(TimeUnit.MILLISECONDS.toNanos(400)));
+    }
     fill(heavy());
 
-    assertEquals("false", ask(call -> admit(call) == null || Fiber.isLong()));
+    String answer = ask(call -> admit(call) == null || Fiber.isLong());
+
+    EventExecutor loop = server.loops().next();
+    assumeFalse(
+        loop.submit(() -> RunQueue.of(loop).wasShortOfCore(Time.nanos())).get(),
+        "a starved loop judges every run of such a shape as a heavy one");
+    assertEquals("false", answer);
   }
 
   @Test
