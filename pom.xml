@@ -18,6 +18,7 @@
     <module>base/wire</module>
     <module>base/rdf</module>
     <module>base/text</module>
+    <module>store/quads</module>
     <module>store/storage</module>
     <module>store/compact</module>
     <module>store/catalog</module>
@@ -34,6 +35,7 @@
     <module>engine/update</module>
     <module>server/copy</module>
     <module>server/gateway</module>
+    <module>server/upgrade</module>
     <module>server/node</module>
     <module>verify/bench</module>
     <module>verify/faults</module>

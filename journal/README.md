@@ -31,6 +31,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [What survives a collection](survivors.md) | New terms, a copy's states and shared fan-outs lie in arrays, and folds reuse their buffers. Pauses fell by a third, not to 5 ms. |
 | [48 machines of one core](small-machines.md) | A relay for seven gateways, a smaller heap, and builds that read ahead. |
 | [Direct rounds](direct-rounds.md) | Nodes ask members of eight cores themselves, and relays take the overflow. |
+| [On the way to a thousand machines](thousand-machines.md) | 48 small machines hold the rate at a p99 of 39 ms, and 484 at 67. |
 | [Reused snapshots](reused-snapshots.md) | An option that moves the round from queries to writes, and trusts clocks. |
 | [What is left of their tail](slow-relays.md) | Other choices of relay gain nothing. Folds rest, and a gateway that is cut off refuses soon. |
 | [Six billion edges](six-billion.md) | Gateways on machines of their own hold larger groups, so few queries need a store. |
@@ -64,6 +65,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Stars across stores](stars-across-stores.md) | A list of the subjects that stores share lets each answer a whole star for all the others. |
 | [Rows across stores](rows-across-stores.md) | Numbered terms travel as codes, stores merge rows across keys and filter them, and the gateway keeps lists by key. |
 | [Aggregates and races](aggregates-and-races.md) | Stores compute aggregates, the gateway intersects lists, and scouts back off on heavy plans. |
+| [Waits and trials](waits-and-trials.md) | Long queries rest only for light requests, heavy trials back off across shapes, and names cost less at the gateway. |
 | [Pushdown](pushdown.md) | Text filters, counts and the first rows of a sort are worked out in the shards. |
 | [Rewrites](rewrites.md) | The graph is a column, and subqueries start from their neighbours' keys. |
 | [Spilling](spilling.md) | Sorts, groups and `DISTINCT` all move to disk through one external sort. |
@@ -95,6 +97,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Heavy shapes learn first](heavy-shapes.md) | Timeouts teach too, trials are paid from the time that is believed lost, and the guard times the baseline against a client's own run. |
 | [Guard](guard.md) | A learned plan holds a lease, which it renews by being timed against the baseline. |
 | [Choice during the run](choice-during-the-run.md) | A join looks for another order only when the index shows a long list, with sample rows across stores too. Gateways share one search, and forget one-off shapes. |
+| [One way around a hub](one-way-around-a-hub.md) | Guessed detours stay beside sampling, since queries with hubs read a fifth more without them. |
 | [Statistics log](statistics-log.md) | History is kept by planners that merge it, with no consensus. |
 
 ## Writes and storage
@@ -118,6 +121,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [What the kept log costs](kept-log-cost.md) | With 72 keepers on one machine the peak is 1 to 9% lower. Keepers take new images at different times, and senders space their bunches. |
 | [Waking fewer nodes for a write](write-wake-ups.md) | With 80 JVMs a write costs wake-ups, not work. A busy leader calls only those whom an entry waits for, batches the rest, and deflates entries. 0.4 ms with a p50 of 12 ms is out of reach in that layout. |
 | [A tick that follows the load](tick-by-load.md) | A small cluster gathers writes for 16 ms while its cores are idle, and for 40 while they are busy. |
+| [The cost of an entry](cost-of-an-entry.md) | A keeper's call was dear because its code had not been optimized yet. Local nodes optimize sooner, and entries are further apart. |
 | [Entries in lockstep](lockstep.md) | An entry leaves once the last has settled, and carries its mark. A gap that grows with keepers and busy cores replaces the tick. |
 | [Salvage](salvage.md) | Idempotency keys follow their writes, before the load ends the fence. |
 | [Earlier releases' ledgers](ledger-migration.md) | Their logs are replayed, read-only, into today's state, and a majority of their members must vouch for the one that is taken. |
@@ -128,6 +132,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Patches](patches.md) | Only the last row of each quad is loaded, and our own parser reads it. |
 | [Rollback](rollback.md) | Replicas keep hard links to earlier states, and a rollback loads one as a finished segment. |
 | [Keeping states](keeping-states.md) | A small clear's count is an ordinary read, and nodes that share a disk agree on a reserve without knowing of each other. |
+| [Backup retention](backup-retention.md) | A new base is merged from the backup's own files, and whole chains expire. |
 | [History on a filling disk](history-on-a-full-disk.md) | History gives way to writes after an alert, and what a following backup has yet to read goes last. |
 | [The change stream](changes-feed.md) | Each replica keeps what it applies, the ledger the times and homes, and a gateway merges them. |
 | [Handing history over](handing-history-over.md) | A node deletes changes and rollback states only once their new holders have them. |
@@ -162,10 +167,14 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [When to shed](shedding.md) | A queue is shed only if it does not drain, and waiting for a snapshot is no backlog. |
 | [A pace for admitted work](pace.md) | A request that was let in goes first while it is behind the pace that ends it in time. |
 | [Judging a query by its own progress](progress-check.md) | On a starved loop, a query of a slow shape is refused at 0.4 s if it has got too little done. |
+| [A burst of a shape that has never run](first-runs.md) | Its queries are judged at 0.6 s by what the furthest has shown. |
+| [The first seconds of traffic](first-seconds.md) | Only traffic warms a loop, and its queue is borne while it gets faster. The ledger members' ages tell whether a whole cluster is starting. |
 | [Heavy queries that waited](heavy-queries-wait.md) | Long fibers rest only for requests that need other cores, and a long run on a copy moves to an idle loop. |
 | [One scheduler](scheduler.md) | Each resource has one fair queue of permits, and a query sinks by the CPU that it has used. |
 | [Held loops](held-loops.md) | A watch finds code that holds an event loop, and cursors give way. |
 | [Transport](transport.md) | Each event loop has its own connection to each peer, over Unix sockets on one machine. |
+| [The engine without segments](engine-without-segments.md) | The engine reads through `store/quads`, and the compiler keeps it from the disk format. Six large classes were split. |
+| [Old releases leave the live path](old-releases.md) | Releases mix only from level 2. Level 1 opens after a stop, and the migrations live in `server/upgrade`. |
 | [Cluster levels](cluster-levels.md) | The ledger logs one level, and connections carry it ahead of any message that needs it. |
 | [Lost replicas](lost-copies.md) | An answer goes on from another replica, and fingerprints keep its rows from repeating. |
 | [Whole answers](whole-answers.md) | HTTP/1.0 peers wait for a length, and exports end with a mark. |
@@ -190,12 +199,15 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [The checker's features and excuses](fault-checker-features.md) | Each feature must have served, and each excuse names its promise. |
 | [Fault checker](fault-checker.md) | It replays what clients saw, from copies and from the stores, with all rights and with some. |
 | [The last independent check](final-check.md) | No wrong answer and no lost write. A view broke P4, and a load beside a slow reader overfilled a copy. |
+| [The promises of 0.6.0, checked from outside](promise-check.md) | No wrong answer and no lost write, also with wrong clock rates and old formats. Some 429s were late on full cores. |
 | [The manual](manual.md) | It is arranged by task, its reference is generated, and its runbooks were run. |
 | [The manual against the requirements](manual-against-requirements.md) | Which exceptions went with their bugs, and why the others stay. |
 | [Names](names.md) | Six words get one meaning each, and updates are evaluated outside the gateway. |
 | [The reference point](first-complete.md) | Later versions are measured against d3c08b7. |
 
-Measurements of earlier commits: [240 machines of one core](240-machines.md), [a thousand machines](thousand.md), [scale runs](scale-runs.md), [earlier runs](earlier-runs.md), what the fixes cost [after 0.2.0](cost-of-fixes.md) and [after 0.4.0](cost-of-later-fixes.md).
+[Measuring release 0.6.0](release-figures.md) has the runs behind the current figures.
+
+Measurements of earlier commits: [figures from before the release of 0.6.0](earlier-figures.md), [240 machines of one core](240-machines.md), [a thousand machines](thousand.md), [scale runs](scale-runs.md), [earlier runs](earlier-runs.md), what the fixes cost [after 0.2.0](cost-of-fixes.md) and [after 0.4.0](cost-of-later-fixes.md).
 
 ## Superseded
 

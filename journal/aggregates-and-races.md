@@ -2,6 +2,8 @@
 
 **Decided:** scouts and guesses back off on heavy plans, stores compute aggregates, the gateway intersects fetched lists, and a store reads in batches while it watches for long lists.
 
+[A later entry](waits-and-trials.md) narrows two of the gaps on other data, and lowers the cost of trials.
+
 ## The problem
 
 After [rows across stores](rows-across-stores.md), a heavy query cost seven times as much from the stores as on a copy. The aim is three.
@@ -27,7 +29,7 @@ All figures are from one process on three cores of a machine that was loaded to 
 
 These were not measured apart: reading in batches while lists are announced, leaving out the column of a single group, moving a key's rows as one run, paths as the chains of filters, and not hashing keys that no filter or shard needs.
 
-The [figures](../docs/figures.md#from-the-stores) have the totals. **The aim of three is missed.**
+The [figures](earlier-figures.md#from-the-stores) have the totals. **The aim of three is missed.**
 
 ## Options
 

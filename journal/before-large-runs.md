@@ -1,6 +1,6 @@
 # Before the runs on 240 and 1,000 machines
 
-**The question.** Would the stores alone hold 15,000 queries a second at a p99 of 40 ms, with 6 billion edges on 240 machines of two cores? That run costs about 500 core-hours, so it was to be made only if one machine and a simulation said yes.
+**The question.** Would the stores alone hold 15,000 queries a second at a p99 of 40 ms, with 6 billion edges on 240 machines of two cores? That run is expensive, so it was to be made only if one machine and a simulation said yes.
 
 **The answer.** The rate should hold, with over half of the cores idle. **The p99 should be 65 to 125 ms** on the virtual machines at hand, so the run was not made. Their hosts stop a gateway for too long, too often: on the same day, [48 of them](direct-rounds.md) had a p99 of 50 to 98 with serving copies, and no request to a store at all.
 

@@ -79,7 +79,7 @@ At 2 million edges a load is still an eighth slower than in 5d7bee32, and takes 
 
 ## A first start still refuses
 
-The copy now serves 7 s after a load of 10 million edges, which leaves 28 s for replays. [It was not enough](../docs/figures.md#losing-a-node). A profile of the first six seconds of real traffic, on the node with the gateway, says why:
+The copy now serves 7 s after a load of 10 million edges, which leaves 28 s for replays. [It was not enough](earlier-figures.md#losing-a-node). A profile of the first six seconds of real traffic, on the node with the gateway, says why:
 
 | Share of its CPU time | On |
 |---|---|
@@ -90,4 +90,4 @@ The copy now serves 7 s after a load of 10 million edges, which leaves 28 s for 
 
 The other nodes' first writes are as cold, and the driver took four times its later share of the same cores.
 
-**A restarted cluster's result depends on a race.** A gateway replays until 28 s only if the ledger took over a second to answer it. In one run the ledger was quicker, and the gateway was ready after 20.6 s and 12,000 replays. That may explain why such restarts have refused between none and 10,612. The ledger should say how long it has led; that was not built.
+**A restarted cluster's result depends on a race.** A gateway replays until 28 s only if the ledger took over a second to answer it. In one run the ledger was quicker, and the gateway was ready after 20.6 s and 12,000 replays. That may explain why such restarts have refused between none and 10,612. It now [asks the ledger's members for their ages](first-seconds.md).

@@ -4,7 +4,7 @@ Each [bug's file](bugs/README.md) names what its own fix costs. This entry has t
 
 ## The main path
 
-Each series is three alternating runs on an otherwise idle virtual machine of 32 cores, whose host had other tenants. [Figures](../docs/figures.md#release-040-against-earlier-ones) has the commands and the latest series.
+Each series is three alternating runs on an otherwise idle virtual machine of 32 cores, whose host had other tenants. [Figures](earlier-figures.md#release-040-against-earlier-ones) has the commands and the latest series.
 Its median peak is 41% lower than the release's, its CPU time for a query 16% higher, and its writes' p50 34% longer. Its first run, and the release's first two, waited for the host's cores, so the true loss is probably nearer a half.
 The series of 0e392c68 had peaks of 29,000, 29,600 and 28,500 against 44,500, 59,500 and 58,100, and that of 41d627a6 had peaks of 29,900, 28,600 and 30,400 against 57,200, 63,200 and 58,000.
 

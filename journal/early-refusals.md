@@ -53,6 +53,12 @@ The early path and the new cap were measured only together. A refusal now takes 
 
 Two later runs on four cores, with the driver on four others, served 44% and 39% at five times the peak, with a refusals' p99 of 55 and 68 ms. In a profile of the second, sending refusals took 30% of the gateway's loops, and writes took about a quarter of all CPU time. So only shedding writes with their client's queries could give 60%, and [that was removed as a bug](bugs/own-queries-get-writes-refused.md).
 
+### What a refusal costs
+
+One more run had three nodes on three cores of a busy machine, and a peak of 2,579. It served 62% at twice the peak and 38% at five times, with a refusals' p99 of 73 and 87 ms. Those cores had no idle time.
+
+At five times the peak, an early refusal took about 19 µs once it was read, and 84% of that was the `send` call. Half of that call is the receiver's side of TCP, which the sender pays for only on loopback. Judging the refusal took 3%. Early refusals had 22% of the loops, reading sockets 5%, and writes 14%. So the product's own code has next to nothing left to save on a refusal, and nothing was changed.
+
 ## What is left
 
 - At five times the peak, refusals take 45% of the loop, and most of that is the kernel's.

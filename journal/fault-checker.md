@@ -730,7 +730,7 @@ In 8811 a node that was stopping logged an error, since `DiskGauge` was asked af
 
 ## Before the release
 
-A tester who wrote none of it ran these on five cores of its own, on a shared machine.
+An independent check ran these on five cores of its own, on a shared machine.
 
 **On idle cores `misleading` does catch the planted guard.** With the same seed and rate, P4 failed 10 of 374 checks: the bad plan's median was 8.1 ms against the baseline's 4.5. Without the plant it failed none of 380. That is one run of each, and the fixture is unchanged. On full cores a pass still shows little.
 

@@ -64,7 +64,7 @@ Now two silent holders send a mirrored part's requests to the mirror, and the pa
 
 ## CPU time
 
-The target was half of 0.5.0's CPU time with `copies=off`. **It is [unchanged](../docs/figures.md#light-queries-from-the-stores).** Of 1.8 ms a query at 1,500 a second, the writes take 0.7. This is a profile of the rest, on three nodes that each hold every shard:
+The target was half of 0.5.0's CPU time with `copies=off`. **It is [unchanged](earlier-figures.md#light-queries-from-the-stores).** Of 1.8 ms a query at 1,500 a second, the writes take 0.7. This is a profile of the rest, on three nodes that each hold every shard:
 
 | Stage | Share, % |
 |---|---|

@@ -14,7 +14,7 @@ Someone who wrote none of the code listed the promises, and checked clients' rec
 | A gateway that is cut off answers nothing old, fails soon, and returns at once | cut |
 | Long answers keep their snapshot beside patches, and a copy keeps near its limit | export |
 
-Not checked here: full disks, power cuts, wrong clocks, upgrades, TLS, sign-on, the audit log, balancers, and the brief's scale and latency.
+Not checked here: full disks, power cuts, wrong clocks, upgrades, TLS, sign-on, the audit log, balancers, and the target scale and latency.
 
 | Run | What | Verdict |
 |---|---|---|

@@ -25,7 +25,7 @@ With `copies=off` the peak was 16,000 at 1.59 ms: 0.62 on gateways and 0.93 on r
 
 ## Against 0.3.0
 
-[Figures](../docs/figures.md#release-040-against-earlier-ones) has the method, and each run of the second comparison. These are ms of CPU a query, 49d115d8's and then the build's, as medians of three runs.
+[Figures](earlier-figures.md#release-040-against-earlier-ones) has the method, and each run of the second comparison. These are ms of CPU a query, 49d115d8's and then the build's, as medians of three runs.
 
 | Build | Seed | `standin` | `hostile` | `hubs` | Real data | Seconds that a run's cores waited for the host |
 |---|---|---|---|---|---|---|

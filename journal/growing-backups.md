@@ -79,4 +79,4 @@ Two clusters of three nodes ran for 130 s under 1,398 writes of all kinds, with 
 
 ## Not done
 
-- Nothing merges changes into a new base, or removes old ones. A replacement of a store costs the backup twice that store's size.
+- Old changes are removed only [on request](backup-retention.md). A replacement of a store costs the backup twice that store's size.

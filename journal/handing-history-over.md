@@ -20,4 +20,4 @@ A replica also notes in a file from whom it awaits history, and passes that on w
 - History still gives way to data. Changes take at most a tenth of a disk, which a setting raises, and states no more than is free. A full disk has no room for both, and readers get an error, never a gap. A successor with less room takes only what fits.
 - A file that its holder cannot read in five passes counts as lost.
 
-A tester suspected that rollbacks do not free their disk space. After three rollbacks of 200,000 triples, no node had a deleted file open or mapped, and `readings/` was empty. The 98 MiB that stayed, beside 13 of data, were the retained changes and states of those writes.
+A review suspected that rollbacks do not free their disk space. After three rollbacks of 200,000 triples, no node had a deleted file open or mapped, and `readings/` was empty. The 98 MiB that stayed, beside 13 of data, were the retained changes and states of those writes.

@@ -64,7 +64,7 @@ The slow queries are slow because they have more work. If chains and paths cost 
 
 ## After counted rows, intersections, paths and cutoffs
 
-[The figures](../docs/figures.md#heavy-queries-against-050) have three alternating runs on a new seed, on a machine that ran nothing else.
+[The figures](earlier-figures.md#heavy-queries-against-050) have three alternating runs on a new seed, on a machine that ran nothing else.
 
 | | Limit, ms | 0.5.0 | Now | Times the limit | What stands in the way |
 |---|---|---|---|---|---|

@@ -3,7 +3,7 @@
 ## The problem
 
 After [the last try](lean-queries.md), light queries still took about as much CPU time as in 0.5.0, against a target of 0.7. Writes missed their medians of 10 ms at 750 a second and 20 at the peak.
-This time the search began with all roles, and looked for any one change that is worth a tenth. **It found none.** What was built gains about 1%, and [the targets are still missed](../docs/figures.md#light-queries-against-050), but for writes with `--nodes 6`.
+This time the search began with all roles, and looked for any one change that is worth a tenth. **It found none.** What was built gains about 1%, and [the targets are still missed](earlier-figures.md#light-queries-against-050), but for writes with `--nodes 6`.
 
 ## Where all roles' time goes
 
@@ -89,4 +89,4 @@ A holder that nobody asks any more is kept current for ten minutes. At 1,000 wri
 
 ## Under faults
 
-Of 3,000 new storms from seed 66300000, 2,998 passed. One found [a gateway that vouched for too little](bugs/gateway-vouches-for-less-than-it-read.md), and the other [two histories of which neither can be chosen](bugs/neither-history-can-be-chosen.md), which is open. The ten bugs that are planted in the ledger and the writer were caught.
+Of 3,000 new storms from seed 66300000, 2,998 passed. One found [a gateway that vouched for too little](bugs/gateway-vouches-for-less-than-it-read.md), and the other [two histories of which neither can be chosen](bugs/neither-history-can-be-chosen.md). The ten bugs that are planted in the ledger and the writer were caught.

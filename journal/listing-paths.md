@@ -30,6 +30,6 @@ Many pairs of ends are searched one after another, and share the edges that they
 
 ## At larger sizes
 
-[The figures](../docs/figures.md#path-search) at 86 million triples were checked in two ways: the copy and the stores gave the same paths for every pair, and for 39 pairs a client counted the paths level by level with plain queries. Between two hubs the time goes to the edges that are read, and not to the few paths. So the shortest paths now find their steps in one pass back from where the two ends met, in place of five passes. That change came after the figures, and has not been timed.
+[The figures](earlier-figures.md#path-search) at 86 million triples were checked in two ways: the copy and the stores gave the same paths for every pair, and for 39 pairs a client counted the paths level by level with plain queries. Between two hubs the time goes to the edges that are read, and not to the few paths. So the shortest paths now find their steps in one pass back from where the two ends met, in place of five passes. That change came after the figures, and has not been timed.
 
 299 million triples loaded in 12 minutes and gave a copy of 1.6 GB, but took 13 GB of disk, which was more than the run could have. It was deleted before any search was timed.

@@ -6,7 +6,7 @@ Within an era, each process now has a generation: 0 for a founder, and for one t
 
 A member accepts only the process that it reaches when it calls the name. Otherwise an old machine that is turned on again would displace its successor.
 
-A tester noticed that a member which was replaced at level 1 would share generation 0 with its predecessor for ever. So a generation also passes the log's last index. A process that joins at level 1 takes one by itself, and it spreads with the first messages of level 2.
+A review noticed that a member which was replaced at level 1 would share generation 0 with its predecessor for ever. So a generation also passes the log's last index. A process that joins at level 1 takes one by itself, and it spreads with the first messages of level 2.
 
 With five members, a candidate may count the old process before another voter tells it better. So a call during which the caller learns a generation fails, and is made again.
 

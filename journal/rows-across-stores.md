@@ -42,7 +42,7 @@ These are single passes over three queries of each shape, on four cores of a mac
 | Merged keys, sides and lists by key | 67 | 98 | 23,000 | 158,000 |
 | Filters, shared lists, and larger batches after a merge | 75 | 92 | 24,000 | 126,000 |
 
-The changes within a row were not measured apart. The [figures](../docs/figures.md#from-the-stores) are of the whole mix: about 59 ms against 10 on a copy. **That is six times a copy, and the aim of three is missed.**
+The changes within a row were not measured apart. The [figures](earlier-figures.md#from-the-stores) are of the whole mix: about 59 ms against 10 on a copy. **That is six times a copy, and the aim of three is missed.**
 
 ## What failed
 

@@ -35,3 +35,7 @@ The first sketch let a store's administrator name any file. That would send anot
 ## Real timeouts
 
 A Fuseki with `--timeout` of 1.5 s answered the count with 503, and with 3 s it broke off in the middle of the rows. A Virtuoso with `MaxQueryExecutionTime=1` answered 500. Each refresh failed, and changed nothing. Virtuoso's partial answer after `timeout=` could not be provoked, and is tested only by a mock. An answer that breaks off is not asked for again in pages, so such a Fuseki must be followed by a dump.
+
+## On the drug data
+
+Three nodes with TLS on four busy cores followed 788,067 triples in a Fuseki and 502,409 in a Virtuoso, twice, the second time at 280fe0100. All 90 known answers held. A change of 100 triples gave one write of 200 rows, in about 15 s. When the refreshing gateway was killed, another had committed the same 200 rows 20 and 21 s later. A refresh also succeeded beside a paused node. [The fault runs](bugs/fault-seeds-not-yet-traced.md#seeds-6801-and-6802-with-sources-and-named-queries) missed their time limits.

@@ -99,7 +99,7 @@ After a load of a million triples that touched the reports' predicates, nothing 
 
 ## The whole target
 
-One cluster at 6869f960, on a quiet machine of 32 cores, with 100 million edges (126 million triples) and seed 9173, which nothing was tuned on. The rows ran once each, in this order; [Figures](../docs/figures.md#dashboards) has the command.
+One cluster at 6869f960, on a quiet machine of 32 cores, with 100 million edges (126 million triples) and seed 9173, which nothing was tuned on. The rows ran once each, in this order; [Figures](earlier-figures.md#dashboards) has the command.
 In the measured time nothing was refused, failed or wrong. Times are in ms.
 
 | Run | Warm-up, measured | Panels' p50, p99, p99.9 | Queries' p99 | Writes' p99 | Cores: gateways, replicas, ledger | CPU an answer |

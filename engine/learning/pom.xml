@@ -25,6 +25,13 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- Only tests may see the disk format. This also hides it where another module passes it on. -->
+    <dependency>
+      <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-storage</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <profiles>
     <!-- A build that skips tests makes no test jar to depend on. -->

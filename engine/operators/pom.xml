@@ -17,8 +17,15 @@
     </dependency>
     <dependency>
       <groupId>dev.hindsight</groupId>
+      <artifactId>hindsight-quads</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- Only tests may see the disk format. This also hides it where another module passes it on. -->
+    <dependency>
+      <groupId>dev.hindsight</groupId>
       <artifactId>hindsight-storage</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.hindsight</groupId>

@@ -1,25 +1,26 @@
 # Bugs
 
-One file for each: who found it, how it showed, its cause, its fix and its test. What the fixes cost was measured [after 0.2.0](../cost-of-fixes.md) and [after 0.4.0](../cost-of-later-fixes.md).
+One file for each: how it was found, how it showed, its cause, its fix and its test. What the fixes cost was measured [after 0.2.0](../cost-of-fixes.md) and [after 0.4.0](../cost-of-later-fixes.md).
 
 [Causes that recur](causes.md) sums them up. Each fixed bug stands under the module that its file mentions most.
 
 ## Open
 
+- [A fragment whose width is damaged makes much garbage](damaged-width-makes-garbage.md)
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [`salvage --discard` is refused after a late keeper](discard-refused-after-late-keeper.md)
 - [Fault runs that miss their limits on full cores](fault-seeds-not-yet-traced.md)
 - [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
-- [After two forced starts, neither history could be chosen](neither-history-can-be-chosen.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
 - [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
 - [A serving copy that loads outgrow passes its limit by over a tenth](outgrown-copy-passes-its-slack.md)
+- [A path search with an open end and a least length lists all paths](open-ended-search-lists-all-paths.md)
 - [Misses under overload that were seen in large runs](overload-not-yet-traced.md)
 - [A repeat of a JSON-LD load has no counts once its context has gone](repeat-without-context-lacks-counts.md)
 - [A join on computed text with no ASCII letter or digit fails at an endpoint's cap](service-computed-key-without-ascii-fails-at-a-cap.md)
 - [A cold or starved cluster refused some requests late](starved-cluster-refuses-late.md)
-- [Searches are slow or refused for two minutes after a restart](text-indexes-are-not-saved.md)
+- [A starved gateway refuses its only client](starved-gateway-refuses-a-lone-client.md)
 - [Work that nobody could foresee is refused late](unforeseen-work-is-refused-late.md)
 - [A load of over 100,000 new graphs holds up queries for a moment](wide-load-holds-up-queries.md)
 
@@ -124,6 +125,8 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ### `base/wire`
 
+- [Refusals on a starved loop waited for the end of its turn](refusals-wait-for-the-end-of-a-turn.md)
+- [Heavy queries from the stores rested for each other's fragments](heavy-queries-rest-for-each-other.md)
 - [A query that was let in starved once it had computed for half a second](admitted-query-starves-past-half-a-second.md)
 - [A burst of heavy queries gets light ones refused](heavy-burst-refuses-light-queries.md)
 - [A run that moved to another loop forgot its wait](moved-run-forgets-its-wait.md)
@@ -162,6 +165,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 - [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
 - [A sort that had little room could not merge what it had written](crowded-sort-cannot-merge.md)
+- [A preempted fragment sent a page for work that it had not done](preempted-fragment-sends-pages.md)
 - [A search for all paths tried every order of a region with no way out](path-search-wanders-in-dead-ends.md)
 - [Too many paths were refused only after the whole graph was read](too-many-paths-are-refused-late.md)
 - [A very large `BIND` behind a join or a subquery broke the answer off](large-bind-behind-join-breaks-off.md)
@@ -172,6 +176,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ### `engine/query`
 
+- [The side of a join reads a hub whole](side-of-a-join-reads-a-hub.md)
 - [On a slow network, a node that was seldom asked made all others look slow](seldom-asked-node-makes-others-slow.md)
 - [A baseline plan across stores multiplied unrelated rows](baseline-across-stores-multiplies-unrelated-rows.md)
 - [A restart trusted estimates that its run had disproved](restart-trusts-disproved-estimates.md)
@@ -352,6 +357,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [The restore of one store failed while another was down](store-restore-needs-other-store.md)
 - [After `restore --store`, a repeat was acknowledged though another store lacked the write](store-restore-swallows-shared-write.md)
 - [A name that was taken under a prefix stayed in its old store on a standby](taken-name-stays-on-the-standby.md)
+- [A command kept its old access token after an outage](token-file-is-ignored-after-an-outage.md)
 - [Undoing two bad writes, the older first, leaves the store empty](two-undone-replacements-leave-nothing.md)
 - [An undelete counted a rolled-back write if that had changed another store too](undelete-counts-a-rolled-back-write-to-two-stores.md)
 - [Undoing a delete refilled a restricted graph in the default store](undelete-follows-graph-into-default-store.md)
@@ -366,6 +372,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 
 ### `server/copy`
 
+- [A replacing load or a refresh waited ten seconds for a paused replica](replacement-waits-for-a-paused-lender.md)
 - [The first `load --replace` after a replica was paused took up to half a minute](replace-waits-for-a-paused-replica.md)
 - [A borrowed copy could be older than a drop or a rebuild](borrowed-copy-misses-a-drop.md)
 - [`CLEAR NAMED` rewrote the default graph of a `--no-copy` store](clear-named-rewrites-a-no-copy-store.md)
@@ -662,6 +669,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A gateway was killed for memory in its first build of a copy (J3)](first-build-kills-gateway.md)
 - [A few longer names among numbered ones made a rebuilt copy an eighth larger](longer-names-inflate-a-copy.md)
 - [A search's time told how common its words are in hidden stores](search-time-tells-of-hidden-words.md)
+- [Searches were slow or refused for two minutes after a restart](text-indexes-are-not-saved.md)
 
 ### `store/ledger`
 
@@ -701,6 +709,7 @@ One file for each: who found it, how it showed, its cause, its fix and its test.
 - [A lost ledger did not say that its keepers had moved](lost-ledger-hides-that-keepers-moved.md)
 - [An empty ledger served, and intact replicas deleted their data](lost-ledger-serves-empty-after-drain.md)
 - [A member that missed a rebuild brought the old Raft history back](member-returns-after-rebuild.md)
+- [After two forced starts, neither history could be chosen](neither-history-can-be-chosen.md)
 - [No leader was elected while all members' disks were slow](no-election-on-slow-disks.md)
 - [An old ledger reused versions under a running gateway](old-ledger-reuses-versions.md)
 - [An old ledger undid `cluster set`](old-ledger-reverts-settings.md)

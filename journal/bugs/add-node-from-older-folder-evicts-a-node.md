@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** Two serving nodes exited as replaced, and their store stopped.
 - **Cause.** The name was chosen by the folder alone.
 - **Fix.** Names and addresses that the ledger knows are taken. `replace` also looks for the old node where the ledger says that it is.

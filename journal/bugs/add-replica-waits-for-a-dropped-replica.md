@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** Beside a drain of the same node, it had not returned after 150 s.
 - **Cause.** It waited up to six hours for the node to serve the shard, without looking at the layout.
 - **Fix.** It fails as soon as the replica has left the node, or the shard was split.

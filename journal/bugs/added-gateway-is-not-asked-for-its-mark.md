@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the changes to the ledger.
+- **Found by** tests of the changes to the ledger.
 - **How it showed.** A store answered without a write that a gateway from `add-gateway` had acknowledged, although that gateway was running.
 - **Cause.** A member took the gateways from its own `cluster.json`.
 - **Fix.** [Gateways register](../high-water-marks.md) in the ledger's log, which members and keepers hold. For a log from before that, they also introduce themselves while the ledger is down.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the audit log.
+- **Found by** tests of the audit log.
 - **How it showed.** It named only the store's own graph. A rollback and `CREATE GRAPH` named none.
 - **Cause.** The notes were made before the real write was built, or never.
 - **Fix.** `Commits` makes every write's notes, with `WriteNotes`, from the write and the load that it commits.

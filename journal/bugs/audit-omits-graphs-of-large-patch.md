@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the audit log.
+- **Found by** tests of the audit log.
 - **How it showed.** A graphless `D` row deleted from store genes, and the line named only drugs.
 - **Cause.** Each kind of write made its own notes, before the real write was built.
 - **Fix.** `Commits` makes every write's notes, with `WriteNotes`, from the write and the load that it commits.

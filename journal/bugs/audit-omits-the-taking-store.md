@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of backups.
+- **Found by** tests of backups.
 - **How it showed.** After `/claim?store=b&take=true`, `stores` named only the graph's former store.
 - **Cause.** The line named each graph's present home, which this write changes.
 - **Fix.** It also names each home that the write gives.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of backups.
+- **Found by** tests of backups.
 - **How it showed.** `backup` exported everything five times and failed; `--follow` went on for ever.
 - **Cause.** Homes were read after the export, and any emptying since its version threw the export away.
 - **Fix.** Keys and homes are read as soon as the export has its version. If a store was emptied even by then, the homes come from a listing before the export and the writes since.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of backups.
+- **Found by** tests of backups.
 - **How it showed.** It gave up after three bases in an hour, and later writes were in no backup.
 - **Cause.** A limit that was meant for a cluster which keeps no changes counted every base.
 - **Fix.** The first base, and those after a drop, a salvage or a start of the ledger, do not count. Others are slowed down past three in an hour, and never end the command.

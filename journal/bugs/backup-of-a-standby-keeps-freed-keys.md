@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** The primary dropped a store, which freed a write's key. A cluster that was restored from a growing backup of its standby answered the resent write with 200, and did not apply it.
 - **Cause.** A standby that is given a whole version forgets all its keys, and its change stream did not say so. The backup only added to its own.
 - **Fix.** From level 3, that step's commit notes its version in the catalog, by the same test with which the ledger forgets the keys. `/changes` gives it in `Hindsight-Keys-Ended`, and a backup that is not yet past it takes a new base, with the keys as they are then.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of deployments.
+- **Found by** tests of deployments.
 - **How it showed.** The removed node's pod stayed ready, two ledger members were evicted, and writes got 503.
 - **Cause.** The budget counted the nodes of `cluster.json`, but selected every pod that was ever applied.
 - **Fix.** It selects pods by name. `remove-node` notes the removal, and a removed gateway fails `/ready`. The guide says to delete the node's objects, its Secret too.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of deployments.
+- **Found by** tests of deployments.
 - **How it showed.** All three pods were ready, one more was evicted, and writes got 503.
 - **Cause.** Only the startup probe asked about the node's other roles.
 - **Fix.** The readiness probe, and HAProxy's check, ask `roles=spare`. A node that is only a gateway watches its disk too.

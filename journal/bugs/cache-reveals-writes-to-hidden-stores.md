@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** tests of access rights.
 - **How it showed.** Exactly the questions about a hidden triple's subject and object lost `Hindsight-Served: cache`.
 - **Cause.** `WriteClock`, the summary's proofs, the list of graphs and the views' log all went by every store.
 - **Fix.** `VisibleWrites` keeps a second clock, in which each store's regions have a secret salt, and asks it for a query's own stores. Summaries are compared store by store. Views skip commits to other stores. Hiding the header would have left the timing.

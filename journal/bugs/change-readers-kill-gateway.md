@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of memory. A gateway with 700 MB died at about 190 readers who were catching up on updates of 9,000 triples.
+Found by tests of memory. A gateway with 700 MB died at about 190 readers who were catching up on updates of 9,000 triples.
 
 **Cause.** A commit was booked at its encoded size, and then held as objects, several times as large, while its reader took its time. The commits that a gateway has at hand were copied before they were booked, and stayed reachable after they were given back.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of memory. Twenty-four readers of a load with three literals of 15 MiB ran the gateway and all replicas out of heap.
+Found by tests of memory. Twenty-four readers of a load with three literals of 15 MiB ran the gateway and all replicas out of heap.
 
 **Cause.** A replica made each page on a thread of its own, with several copies of the literal and nothing booked, and each waiting scan kept a buffer of that size. The gateway booked a page only when it came to write it, and had asked for the next by then.
 

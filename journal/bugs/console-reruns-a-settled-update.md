@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the console.
+- **Found by** tests of the console.
 - **How it showed.** After Find out said "applied", the failure stayed under the editor, and Run applied the update twice.
 - **Cause.** Settling deleted the only record of it.
 - **Fix.** The record stays, without its text, until it has stopped one Run. The failure goes in every tab.

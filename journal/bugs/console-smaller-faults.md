@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the console.
+Found by tests of the console.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|

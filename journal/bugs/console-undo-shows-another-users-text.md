@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes for plain use.
+- **Found by** tests of the fixes for plain use.
 - **How it showed.** Ctrl+Z after a change of token brought it back.
 - **Cause.** The editor kept its history.
 - **Fix.** A change of user clears it.

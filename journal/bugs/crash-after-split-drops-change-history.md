@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the change stream. The nodes were killed when `cluster split` had returned. After the restart, `/changes` gave `VERSION_GONE` for 800 earlier loads.
+Found by tests of the change stream. The nodes were killed when `cluster split` had returned. After the restart, `/changes` gave `VERSION_GONE` for 800 earlier loads.
 
 **Cause.** A half knew only in memory that it was still fetching its parent's changes. After a restart it said that it awaited nothing, and the parent's folder was deleted.
 

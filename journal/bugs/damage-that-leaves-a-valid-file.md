@@ -2,7 +2,7 @@
 
 Status: outside the promises, as [the formats' page](../../docs/reference/formats.md#damage-that-cannot-be-seen) says
 
-- **Found by** a tester of file formats.
+- **Found by** tests of file formats.
 - **How it showed.** A patch with no `TX` that is cut at a line's end applies in part. So does a compressed file whose last members were zeroed, if the zeros end with a block.
 - **Cause.** Each is, byte for byte, a sound file too: a shorter patch, or one member that a tape has padded. The formats carry no length.
 - **What was tried.** [Every other cut](cut-patch-is-applied-in-part.md) and [all other zeros](zeroed-compressed-file-loads-in-part.md) are refused. No reader can refuse these and load their sound twins.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of repairs. One bit was flipped in one replica's state, and the other two were refilled in turn. The rollback then failed for good.
+Found by tests of repairs. One bit was flipped in one replica's state, and the other two were refilled in turn. The rollback then failed for good.
 
 **Cause.** Nothing checked a kept state: not the copy from a peer, and no scrub. A state that a replica lacked was never fetched again.
 

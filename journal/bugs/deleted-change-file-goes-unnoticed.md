@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Suspected by a reviewer, from the code, and then shown by the test below.
+Suspected by reading the code, and then shown by the test below.
 
 **Cause.** The scrub checked the files that were there, and the backfill asked only whether the folder was.
 

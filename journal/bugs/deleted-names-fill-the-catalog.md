@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of limits. After triples with ever new predicates had been inserted and deleted, an empty cluster refused `rdfs:label`.
+Found by tests of limits. After triples with ever new predicates had been inserted and deleted, an empty cluster refused `rdfs:label`.
 
 **Cause.** The summary of a store only grew, and one limit of 40 MiB serves all stores.
 

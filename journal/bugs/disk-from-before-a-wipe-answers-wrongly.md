@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of recovery.
+- **Found by** tests of recovery.
 - **How it showed.** One replica of three was ready with the earlier cluster's rows. It gave 58 wrong answers of 60, and refilled its peers with them.
 - **Cause.** A folder was refused only if its version was above the ledger's.
 - **Fix.** Each shard's folder names its cluster: see [the identity of folders](../identity-of-folders.md). A foreign one is set aside before it is opened, and is neither lent, nor salvaged, nor deleted.

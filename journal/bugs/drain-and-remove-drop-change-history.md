@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the operator's tools. In a store with one replica, both commands exited 0, and the changes of 800 loads were gone.
+Found by tests of the operator's tools. In a store with one replica, both commands exited 0, and the changes of 800 loads were gone.
 
 **Cause.** They waited for the data and for the ledger's log, but not for the changes, which are fetched in the background.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** the fault checker, which was at first [changed to expect it](excused-keeper-fences-heard-stores.md), and then by a tester of recovery.
+- **Found by** the fault checker, which was at first [changed to expect it](excused-keeper-fences-heard-stores.md), and then by tests of recovery.
 - **How it showed.** A write had reached one keeper of three at a power cut. The ledger was lost, and started without that node. When it returned, the store was fenced, and the advised `salvage --load` undid five acknowledged writes.
 - **Cause.** A write was acknowledged as soon as a majority of keepers had its entry. So a keeper's last entry looked the same whether it was in flight, or had been acknowledged with the help of a disk that was since put back.
 - **Fix.** A store now holds a write only once a majority of its keepers also have the entry that marks it as settled. Where a majority was heard, a returning keeper fences the store only for marked entries. The same goes for the next forced start, and for a waived store whose majority lacks the entry. The unmarked tail is still set aside.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** tests of access rights.
 - **How it showed.** `GET /changes?wait=40` answered with a write made three seconds after the token's expiry.
 - **Cause.** Expiry was tested only as a request arrived, on purpose, so that long loads would finish.
 - **Fix.** `CallAccess` tests it after every snapshot and before a commit is sent. Every two seconds a gateway also stops the running calls whose tokens have ended.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of memory. Forty-eight exports of three literals of 15 MiB ran a node with 700 MB out of heap.
+Found by tests of memory. Forty-eight exports of three literals of 15 MiB ran a node with 700 MB out of heap.
 
 **Cause.** The first guess was the replica's pages. A heap dump showed none of those, but ten answers, each with a buffer of 30 MiB and a copy of the term. The buffer held a whole row, doubled as it grew, and was booked only afterwards. Escapes could make it six times as large.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the core under faults.
+- **Found by** tests of the core under faults.
 - **How it showed.** A load with over 9 MiB of new graph names that was refused after its last byte had been read kept the homes of the rest.
 - **Cause.** An entry of the ledger holds 15 MiB, so only 9 MiB [commit with the load](refused-load-gives-graphs-homes.md). The rest were committed first.
 - **Fix.** From level 2, those commits only *announce* the names. The catalog holds them apart, where they bind nobody, and the load's own record *adopts* them. So their homes, and their lines in the change stream, have the load's version. A load that fails withdraws them. Those of a dead gateway stay, unseen, until the catalog needs their room.

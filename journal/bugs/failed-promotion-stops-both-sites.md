@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes to backups.
+- **Found by** tests of the fixes to backups.
 - **How it showed.** The primary had a new store that the standby lacked. `promote` retired it, and then failed.
 - **Cause.** The stores were compared only when their writes came.
 - **Fix.** They are compared first. The notice of a retirement says how to undo it.

@@ -62,3 +62,16 @@ It **failed** once in CI, at 005cbc73. The host was shared, and at that time a f
 ## Seed 11, with paths
 
 `faults --seed 11 --duration 150s --nodes 3 --shards 2 --reads 10 --writes 5 --features paths,versions --clients rights`, on two cores of a shared machine, where the command asks for about four. All 7,498 answers were exact, 872 of them path searches or `LATERAL`. Three of 1,142 refusals took 1.0 to 1.7 s. They came in the first seven seconds of the load, before any fault, while the cold cluster refused over a third of its queries, and none was of those two shapes. It was not run again.
+
+## Seeds 6801 and 6802, with sources and named queries
+
+`faults --features sources,named --duration 3m`, on four cores of a machine whose load was over 100. Seed 6802 added `--faults pause,long-pause`. Every run **failed**. None had a wrong answer or a lost write, and the followed store always held one whole edition.
+
+| Seed | Cores | Answers checked | Queries refused | Late 429s | Other failures |
+|---|---|---|---|---|---|
+| 6801 | Two shared with builds | 120,617 | 19% | 4 | None |
+| 6802 | The same | 79,224 | 41% | 1,277 | A refresh got 504 as a node was paused. |
+| 6802, with [a fix](replacement-waits-for-a-paused-lender.md) | The same | 74,635 | 44% | 1,519 | A refresh got 504, and a scan was broken off, both begun before any fault. |
+| 6802, at 280fe0100 | Not shared | 131,310 | 21% | 49, all but one in the first 8 s | A refresh got 504 as a paused node returned. |
+
+Each of those refreshes ran while the cluster was refusing many queries. Where they spent their 10 s was not traced.

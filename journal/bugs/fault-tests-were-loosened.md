@@ -33,7 +33,7 @@ Status: open
 
 ## The second check
 
-A tester who wrote none of this compared each with 49d115d8, at b60bef43, by reading. `Clients` and `Costs` did not exist there, and were compared with the review's demands.
+An independent review compared each with 49d115d8, at b60bef43, by reading. `Clients` and `Costs` did not exist there, and were compared with the review's demands.
 
 | Check | Verdict | Since |
 |---|---|---|
@@ -66,7 +66,7 @@ And the cases that had lost their names, with 49d115d8:
 
 ## Restored after further checks
 
-Two more testers found these looser than their earlier forms.
+Two more reviews found these looser than their earlier forms.
 
 | Test | What could pass | Now |
 |---|---|---|
@@ -84,7 +84,7 @@ An override of a working ledger still does nothing, since `ledger-rebuild` impli
 
 ## The third check
 
-A tester who wrote none of this compared each test at 81c9357d, by reading, with its form at 449ae540, and with 49d115d8, 5d7bee32 or its first form where a row says so.
+An independent review compared each test at 81c9357d, by reading, with its form at 449ae540, and with 49d115d8, 5d7bee32 or its first form where a row says so.
 
 | Test | Verdict | What can now pass |
 |---|---|---|
@@ -127,7 +127,7 @@ And those that changed from 81c9357d to 6f22a693:
 
 ## The fourth check
 
-A developer who wrote none of these compared, by reading, those that changed from 6f22a693 to b9ae39b9.
+An independent review compared, by reading, those that changed from 6f22a693 to b9ae39b9.
 
 | Test | Verdict | What can now pass |
 |---|---|---|
@@ -152,7 +152,7 @@ What was still looser:
 
 ## The fifth check
 
-A tester who wrote none of these compared, by reading, those that changed from b9ae39b9 to 3d6f4f78.
+An independent review compared, by reading, those that changed from b9ae39b9 to 3d6f4f78.
 
 | Test | Verdict | What can now pass |
 |---|---|---|

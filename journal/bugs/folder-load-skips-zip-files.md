@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of clients and connectors.
+- **Found by** tests of clients and connectors.
 - **How it showed.** `load --replace FOLDER` called a zip "not an RDF file", exited with 0, and the store lost its triples.
 - **Cause.** Folders and named files had a test each for what can be loaded.
 - **Fix.** Both use `LoadPlan.isRdf`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the second fix.
+- **Found by** tests of the second fix.
 - **How it showed.** Two zips with their own `data.nt`, beside a third `data.nt`, loaded 1 of 201 triples.
 - **Cause.** An archive counted as unpacked if files of its entries' names existed.
 - **Fix.** Their sizes and checksums must match.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes for plain use.
+- **Found by** tests of the fixes for plain use.
 - **How it showed.** A zip of papers had the folder refused, and one that was unpacked beside itself doubled its blank nodes.
 - **Cause.** [A fix](folder-load-skips-zip-files.md) took every zip for data.
 - **Fix.** One with no RDF file that the folder lacks is skipped, with a notice.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the core under faults.
+- **Found by** tests of the core under faults.
 - **How it showed.** With 152,000 predicates in use, one graph was replaced again and again by triples with 6,000 new ones. After 31 loads, a gateway with 720 MB died.
 - **Cause.** Each [forgetting](deleted-names-fill-the-catalog.md) built all the statistics anew, and every gateway kept the catalog from before it for two minutes.
 - **Fix.** Forgetting removes only its own tallies, and later predicates reuse their slots. [No catalog is kept for it](forgetting-ends-past-versions.md).

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** A gateway that was added from a copy of the folder older than the setting answered that store from its copy and its cache.
 - **Cause.** Both went by `cluster.json` alone.
 - **Fix.** [They go by the ledger's list too](no-copy-does-not-travel.md).

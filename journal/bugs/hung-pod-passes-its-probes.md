@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of deployments.
+- **Found by** tests of deployments.
 - **How it showed.** A stopped ledger member passed ten liveness probes of ten, and the budget let another go.
 - **Cause.** Its probes only opened a connection, which the kernel accepts.
 - **Fix.** Such a node answers `/health` and `/ready` over HTTPS, from its own event loops. It is ready only if its roles are, and it reaches the ledger's leader.

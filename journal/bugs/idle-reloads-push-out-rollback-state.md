@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of rollbacks. After a bad `load --replace`, five loads of the same file, which changed nothing, left five equal states.
+Found by tests of rollbacks. After a bad `load --replace`, five loads of the same file, which changed nothing, left five equal states.
 
 **Cause.** A gateway marks a write as bulk by the quads that it sends. It cannot know how many of them change anything, since writes do not read.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** One request was sent to the primary and then to the standby. The token went on working there.
 - **Cause.** The keys of administration share the table of the writes' keys, which travels with a backup. Tokens and plans do not.
 - **Fix.** A cluster that is given keys notes a scope of its own first, and puts that before the keys of its administration.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of writes.
+- **Found by** tests of writes.
 - **How it showed.** Clients and alerts took it for an outage.
 - **Cause.** `ConflictRetry` threw the wrong code.
 - **Fix.** It is 409 `CONFLICT`, as the manual says.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of recovery.
+- **Found by** tests of recovery.
 - **How it showed.** Every disk but one keeper's was put back, and the cluster ran on. When that keeper returned, all stores stopped. After a forced start, `salvage` asked for `--accept-loss` and saved no patch of its acknowledged write, which stayed in `aside/`.
 - **Causes.**
   1. A cold start took the log with the highest era, and then refused it, since it lacked what the members had executed. The keeper's replica also counted as ahead of every log.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of recovery, as a guess, which a test then showed.
+- **Found by** tests of recovery, as a guess, which a test then showed.
 - **How it showed.** All disks but one replica's were put back to before a write, and the cluster started without that replica. On its return it stayed out, and the store served without the write. After more writes it joined, with other data under the same versions.
 - **Cause.** Within one history, only version numbers were compared.
 - **Fix.** Before a folder is opened, the ids of its commits are compared with those that the ledger lists, or else with the logs of a majority of the voters. A commit that they lack fences the store. If the shard has had no write since, `cluster salvage` brings the commit back. Otherwise the folder is set aside. A folder that does not name this cluster fences nothing. A replica that runs through a cold start makes the same check within seconds.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of deployment.
+- **Found by** tests of deployment.
 - **How it showed.** `manifests` exited with 1, since the node on host `hindsight-4` was called `node-1`.
 - **Cause.** `cluster init` named nodes after their hosts, and `add-node` and `add-gateway` did not.
 - **Fix.** They do, if the name is plain and free.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of [concealed names](../concealed-names.md), before their release.
+- **Found by** tests of [concealed names](../concealed-names.md), before their release.
 - **How it showed.** After 250,000 patients' graphs under one prefix, no store could get a new graph, even after a claim.
 - **Cause.** Digests show no prefix, and a claim cannot take them off the list.
 - **Fix.** Once the list is half full, each writer samples the new names of such a store, and claims their prefixes. So the digests stop growing while there is room.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** tests of access rights.
 - **How it showed.** Both were in plain text in another store's copy of the ledger's log.
 - **Cause.** Every commit record names them, for the catalog.
 - **Fix.** At level 2 the writer sends [digests](../concealed-names.md).

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of memory.
+- **Found by** tests of memory.
 - **How it showed.** Renaming a category of 8,000 long texts exhausted the heap.
 - **Cause.** Upkeep kept the rows of its queries after their booking had ended, and was bounded only in rows.
 - **Fix.** One `Growth` lasts through a whole upkeep: the search for anchors, `NetChanges`, the difference and applying it. With no room the view is emptied, and filled again on demand.

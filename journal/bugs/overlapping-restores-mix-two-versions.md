@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** One stalled, the backup grew, and a second ran. When the first went on, both had exited with 0.
 - **Cause.** Only the command checked that the cluster was empty, before it sent anything.
 - **Fix.** The gateway checks it too, as a read of the restore's own commit.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of clients.
+- **Found by** tests of clients.
 - **How it showed.** CORS exposed neither `Hindsight-Era` nor `Hindsight-Served`.
 - **Cause.** The exposed headers were a list of their own.
 - **Fix.** The list has both, and ends in `*`, so no later header is forgotten.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester who watched the syncs with strace. After a simulated cut within two seconds of `load --replace`, `rollback` found an empty manifest on all three replicas.
+Found by a test that watched the syncs with strace. After a simulated cut within two seconds of `load --replace`, `rollback` found an empty manifest on all three replicas.
 
 **Cause.** The state was renamed into place at once and synced later, to spare the commit. The replay trusted the name.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** The error offered a token or `--leave-primary`.
 - **Cause.** Every failure of the takeover got the same advice.
 - **Fix.** It names the missing stores and `cluster add-store`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** The primary had restarted since the last backup. `promote DIR` was killed after it had fetched the last writes. Run again, it said that the folder was another cluster's, and neither site took writes.
 - **Cause.** The last writes gave the standby the primary's new era, which the folder had not seen.
 - **Fix.** `promote` passes over a folder that comes from the standby's primary's address, and ends in an earlier era at no later version than the standby holds. It says so.

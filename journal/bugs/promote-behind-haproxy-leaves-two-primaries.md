@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the recent fixes.
+- **Found by** tests of the recent fixes.
 - **How it showed.** The backup was taken through HAProxy, and the primary's ledger paused for 35 seconds. `promote` exited 0, and then both clusters took writes.
 - **Cause.** `/ready` fails without the ledger, so the balancer answered with its own 503. [The earlier fix](promote-gives-up-on-a-live-primary.md) stopped only for an error that a gateway had worded.
 - **Fix.** Any HTTP error from that address stops `promote`, which names `--leave-primary`.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** The primary's ledger paused for ten seconds during a planned move. `promote` exited 0, both clusters took writes, and the new one lacked 65 of 209.
 - **Cause.** It asked once, and took even a gateway's own 503 for absence.
 - **Fix.** It asks for 12 seconds. It then stops if a gateway has answered, or if `--primary` was given. `--leave-primary` is the way on.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of clients, who called `NameOrder` alone, and a tester of the fix for times.
+- **Found by** tests of clients, who called `NameOrder` alone, and tests of the fix for times.
 - **How it showed.** `12-30_2025` and `Wed Dec 31 13:48:00 2025` went after the next year's names. `2025_19May`, `3105202518`, `31052025183000123` and `30Dec25` went by their day. A deleted value stayed, with exit 0. A wider fuzzer also found `Apr-30` after `Jun-01`, and `01-15PM` before `09-30AM`.
 - **Cause.** Each form had its own pattern and exceptions, and whatever none of them knew was a counter.
 - **Fix.** `DateForm` has one grammar for each kind of date: full, period, short year and no year. `NameDates` takes the fullest kind that fits all names, and weighs two signs that its digits are dates rather than counters or times. With one sign both readings stand, and `NameOrder` refuses them if their orders differ.

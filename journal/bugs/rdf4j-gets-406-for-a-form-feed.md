@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of stock clients.
+- **Found by** tests of stock clients.
 - **How it showed.** 406, although it accepts JSON too.
 - **Cause.** Only the best format was tried.
 - **Fix.** `Format.answer` runs the query again for the next format, unless some of the answer has been sent.

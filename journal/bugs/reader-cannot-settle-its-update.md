@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the console.
+- **Found by** tests of the console.
 - **How it showed.** Find out gets 403.
 - **Cause.** Settling is a write: it takes the key, so that the update can no longer apply.
 - **Fix.** The route's right still refuses the write, and `FormerWriters` adds to the refusal whether the key was used. The look-up passes admission and takes no key, so a reader cannot push out others' keys.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** A bad load into the default graph of a store with a prefix, a `CLEAR NAMED`, and then the runbook's rollback and replay left the load's quads in place.
 - **Cause.** That clear empties the store and writes the default graph again, and the replay repeated those rows.
 - **Fix.** The write notes among its [unplaced deletes](../unplaced-deletes.md) that it put the graph back, and which quads the same update did ask to add there. The replay leaves the others out.

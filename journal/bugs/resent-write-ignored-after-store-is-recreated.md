@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of backups.
+- **Found by** tests of backups.
 - **How it showed.** A store was dropped, added and restored. The repeat of a keyed write from after the backup was acknowledged with its old version.
 - **Cause.** Only a salvage made keys follow their writes.
 - **Fix.** From level 2, `StoreLosses` has the rule for every way in which writes go. A drop frees the store's keys. A standby that is given a whole version after a gap forgets all others. A restore says in its commit which version it brings back, and the repeat of a later write is refused until a restore brings that write back.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of backups.
+- **Found by** tests of backups.
 - **How it showed.** The second run was refused. The repeat of a write to two stores was told to send a part again, which would have applied it twice.
 - **Cause.** Keys got their stores one store at a time, and a second run compared only their names.
 - **Fix.** The key of a write to several stores first gets them all in one request, also on a standby, and [a second run posts them all](restore-run-again-says-not-empty.md).

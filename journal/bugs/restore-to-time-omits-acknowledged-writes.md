@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** reading the code, and shown by a tester of the operator's tools.
+- **Found by** reading the code, and shown by tests of the operator's tools.
 - **How it showed.** After 132,000 later writes and a nightly backup, `restore --to` had 1 of 13 writes.
 - **Cause.** The ledger keeps only the last time of each second for old versions, and a restore took those for exact.
 - **Fix.** A time inside a second whose writes may have been rounded is refused, and the error names the two whole seconds, which are exact.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the recent fixes.
+- **Found by** tests of the recent fixes.
 - **How it showed.** A standby on 0.5.0 was promoted while its primary was on 0.4.0. Fifteen seconds after the new primary's first write, the old one was ready, and answered with the overwritten value.
 - **Cause.** Release 0.4.0 knows no retired state, and takes it for that of a plain standby. So it refuses writes, and answers queries without end. By reading, so do the old gateways of a primary that is halfway through its upgrade.
 - **What cannot be done.** No request silences 0.4.0 without harm. Its queries and `/ready` never read the standby's state, and it takes no settings over HTTP. Revoking every token would not stop the root token or an open cluster, and emptying its stores would give wrong answers too. But its answers are right until the new primary takes a write.

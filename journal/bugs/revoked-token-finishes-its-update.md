@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** tests of access rights.
 - **How it showed.** An update that waited for a slow `LOAD` erased a write made ten seconds after its token was revoked.
 - **Cause.** Rights came from the update's first snapshot, and nothing looked again.
 - **Fix.** Gateways stop the running calls of a revoked token. That alone leaves a paused or cut-off gateway, so at level 2 a commit also carries the settings that its token rests on, in its `ReadSet`. The ledger refuses it if one has changed. Making a token is guarded in the same way.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a developer, in a test of [a late replica](late-replica-holds-up-a-cold-start.md).
+- **Found by** a test of [a late replica](late-replica-holds-up-a-cold-start.md).
 - **How it showed.** All disks but one replica's were put back. That replica had a write of version 36, and the cluster acknowledged another to the same shard as version 4. After `salvage --load --accept-loss`, that shard's part of the second write was gone, with no patch and no word of it.
 - **Causes.**
   1. Only commits up to the ledger's last were compared, so version 36 passed as a later one. The export then followed that folder.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of text search.
+- **Found by** tests of text search.
 - **How it showed.** A label that looked exactly like the word was not found.
 - **Cause.** The tokenizer keeps format characters inside words.
 - **Fix.** Folding removes them, and the tatweel. The space of no width stays, since it ends a word.

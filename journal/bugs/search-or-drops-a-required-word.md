@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes for plain use.
+- **Found by** tests of the fixes for plain use.
 - **How it showed.** It found texts with only c. Release 0.4.0 did not.
 - **Cause.** [A fix](search-with-mixed-operators-drops-a-word.md) made all that stood left of an OR one optional group.
 - **Fix.** Signs apply to the whole group again, but for an exclusion right beside the OR.

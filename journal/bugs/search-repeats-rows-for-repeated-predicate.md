@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of text search.
+- **Found by** tests of text search.
 - **How it showed.** Four rows for two triples.
 - **Cause.** Each listed predicate was a branch of a union.
 - **Fix.** The list is made distinct, after parameters are put in.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of text search.
+- **Found by** tests of text search.
 - **How it showed.** The last word of a term with `*` or `~` could stand anywhere.
 - **Cause.** The term's words were joined with no order.
 - **Fix.** `Glob` and `Clause.FuzzyPhrase` match them in a row.

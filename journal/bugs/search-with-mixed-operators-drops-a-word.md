@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of text search.
+- **Found by** tests of text search.
 - **How it showed.** It answered as `a AND b`.
 - **Cause.** Lucene's classic parser has no precedence.
 - **Fix.** `Operators` lets AND bind tighter than OR. A refusal was turned down, since names such as "HYDROCODONE BITARTRATE AND ACETAMINOPHEN" are ordinary searches.

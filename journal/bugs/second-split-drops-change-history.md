@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the change stream. After 800 loads and two `cluster split` commands, `/changes` gave `VERSION_GONE` for all of them, on every replica and for good.
+Found by tests of the change stream. After 800 loads and two `cluster split` commands, `/changes` gave `VERSION_GONE` for all of them, on every replica and for good.
 
 **Cause.** A half serves after a second, and goes on fetching its parent's changes. A quarter asked the half for its list, took the short list as whole, and told the nodes that it awaited nothing. They then deleted the folders that had the rest.
 

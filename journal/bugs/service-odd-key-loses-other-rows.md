@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of queries, against Virtuoso 7.
+- **Found by** tests of queries, against Virtuoso 7.
 - **How it showed.** The keys `"NaN"^^xsd:double "plain" 7 8` gave one row of three, with status 200. 0.4.0 had that right. As in 0.4.0, one ill-typed key or an `xsd:time` made Virtuoso refuse the batch, which under `SILENT` left every row unjoined. `INF`, durations and XML literals that Virtuoso had printed found nothing.
 - **Cause.** Every literal that SPARQL can spell was sent as a term, save a few that were known to be bad. Integers beyond 64 bits and WKT literals are refused too.
 - **Fix.** `KeyForm` lists what is known to be good: well-formed, ordinary values of common types. Any other literal is only compared by `STR`, in the filter. Virtuoso's `STR` differs from what it prints for text outside ASCII and for fractions (it prints a duration as `7200.0`), so those are left to the gateway's join.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of clients and connectors.
+- **Found by** tests of clients and connectors.
 - **How it showed.** The join was empty, on a real Virtuoso too, and a `DELETE` under `NOT EXISTS` removed data that was in use.
 - **Cause.** Keys were sent only as `"a"`, which an engine of RDF 1.0 tells from `"a"^^xsd:string`.
 - **Fix.** `StringSpellings` sends both, and drops the repeats. Cost: other endpoints send such rows twice, unless that reaches their limit. An endpoint that prints a term which it does not itself match, as Virtuoso does with rounded doubles, is beyond any client.

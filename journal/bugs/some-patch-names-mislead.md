@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** fuzzers of [the grammar of dates](rare-patch-dates-misordered.md), a developer's and a tester's.
+- **Found by** fuzzers of [the grammar of dates](rare-patch-dates-misordered.md), one of them independent.
 - **How it showed.** The versions `v12.6.2025`, `v13.1.2025` went as dates. `12-30`, `01-02` went as counters, as did `31OctT0341`.
 - **Cause.** Such names are valid both ways, and the grammar chose one.
 - **Fix.** Only a year of four digits makes a date that reorders names. The rules that ordered other dates are gone: those now only put the written order in doubt, and the load is refused. So does a `v` or `release` before an unpadded date, and so do months' names in only some files or in folders.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of backups.
+- **Found by** tests of backups.
 - **How it showed.** `drop-store` was refused, and `promote` exited with 0 although queries got 503.
 - **Cause.** The ledger refused any drop on a standby. A small step commits with no replica, so the state moved on.
 - **Fix.** From level 2 the drop is allowed, and the same change sets the state to no version. The follower refills the standby once the store is back. `/standby` lists stores that have lost their majority; the follower then makes no step, and `standby` and `promote` fail.

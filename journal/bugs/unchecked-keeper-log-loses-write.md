@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of recovery.
+- **Found by** tests of recovery.
 - **How it showed.** A bit was flipped in a running keeper's log. It stayed ready, and a later write rested on it and one other node. After a power cut that took that node's disk and the ledger's, queries lacked the write.
 - **Cause.** A keeper read its log only at a start, and then only up to the first damage. The cold start ignored a replica that was ahead of the best log.
 - **Fix.** A keeper reads back 2 MiB of its log, and its notes, twice a second. After damage it counts as empty until the leader has refilled it. An unforced cold start waits if any replica holds a commit that the best log lacks.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** None of 3,000 quads came back.
 - **Cause.** Rows name no store, so a write counted unless all its stores had been taken back.
 - **Fix.** The later writes are read and judged store by store.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the fixes to backups.
+- **Found by** tests of the fixes to backups.
 - **How it showed.** After a bad `DROP ALL`, one ordinary insert gave the graph's name to the default store. The runbook put all its old quads there.
 - **Cause.** A patch's headers placed only graphs with no home.
 - **Fix.** `--undelete` writes one transaction for each store. If that releases a prefix, a graph that now lives elsewhere is refused by name, and the runbook says how to take it back.

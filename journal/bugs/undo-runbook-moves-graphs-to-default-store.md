@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** The graphs were under a prefix, which the drop had released. Added again from the change stream, they could be read by anyone who may read the default store. So could the new graphs of any writes that were replayed on another cluster.
 - **Cause.** A load ignored a patch's headers, so each such graph was simply new.
 - **Fix.** `PatchHomes` gives a new graph the store that `H graph`, `H prefix` or `H released` names for it, or else its write's only store. A load that names a store still decides by itself.

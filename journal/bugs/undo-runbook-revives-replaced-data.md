@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** The runbook, as printed, brought back 3,000 quads that a later PUT and DROP had ruled out. Its other two ways did the same.
 - **Cause.** The stream spells a clear as the quads then present, so replaying it misses those that the bad write had taken.
 - **Fix.** Replicas keep the names of the graphs that a write clears, after the change, where 0.4.0 does not look. `clears=true` shows them. `changes --undelete` and `--replay-after` use them to make the runbook's patches.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of [the first fix](idle-reloads-push-out-rollback-state.md). In a store of two shards, a load added 3,000 triples of one subject. After 22 idle reloads, the rollback to before it got 404.
+Found by tests of [the first fix](idle-reloads-push-out-rollback-state.md). In a store of two shards, a load added 3,000 triples of one subject. After 22 idle reloads, the rollback to before it got 404.
 
 **Cause.** Each shard rated a write alone, by its share of the keys. The one without that subject took the write for an idle one. So it also would not have repaired the state, and would have dropped it first on a full disk.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of the operator's tools.
+- **Found by** tests of the operator's tools.
 - **How it showed.** After a full stop, the ledger waited for "node-4, where store a may have moved".
 - **Cause.** Members and keepers cannot tell that from a run in which the store did move there, and their disks were put back.
 - **Fix.** Gateways can. The node is not waited for if the log has its address, most members have their logs, and [every gateway vouches](../high-water-marks.md). Nor is it if keepers that have not restarted make a quorum.

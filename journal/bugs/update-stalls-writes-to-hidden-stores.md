@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of access rights.
+- **Found by** tests of access rights.
 - **How it showed.** One tenant's slow update ran three times, and then held another's write until it got 504.
 - **Cause.** A `ReadSet` did not say which stores its caller may read.
 - **Fix.** At level 2 it does, and the ledger and the right of way heed only those. Each store has its own setting for a right of way, since with one in the cluster a tenant still waited for another's. The gate that refuses contended updates goes by the same mask.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-- **Found by** a tester of operations.
+- **Found by** tests of operations.
 - **How it showed.** With every node running, the upgraded ledger waited for a drained and removed one.
 - **Cause.** A converted log was treated like a new cluster's, which needs every configured node, and it does not list the nodes that it has used.
 - **Fix.** A node of the first layout that holds nothing now has been drained, and is not waited for.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester of the change stream, with libfaketime. Ten seconds with the time of day a month ahead deleted changes that were a minute old.
+Found by tests of the change stream, with libfaketime. Ten seconds with the time of day a month ahead deleted changes that were a minute old.
 
 **Cause.** A file's age was the time of day less its date. Peers also trusted each other's ages.
 

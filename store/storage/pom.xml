@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.hindsight</groupId>
-      <artifactId>hindsight-core</artifactId>
+      <artifactId>hindsight-quads</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

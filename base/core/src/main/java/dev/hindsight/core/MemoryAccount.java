@@ -281,7 +281,10 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
       return true;
     }
 
-    /** The same, failing as {@code OVERLOADED}, or as {@code MEMORY_LIMIT} if it can never fit. */
+    /**
+     * Holds this much from now on, or fails as {@code OVERLOADED}, or as {@code MEMORY_LIMIT} if it
+     * can never fit.
+     */
     public void resize(long wanted) {
       if (!tryResize(wanted)) {
         throw refusalOf(wanted);
@@ -293,7 +296,10 @@ public sealed class MemoryAccount permits MemoryAccount.Share, RequestMemory {
       return refusal(Math.max(wanted, ownerBytes() + wanted - bookedBytes));
     }
 
-    /** The same, after waiting up to 20 s for room. It blocks, so it is not for an event loop. */
+    /**
+     * Holds this much from now on, after waiting up to 20 s for room. It blocks, so it is not for
+     * an event loop.
+     */
     public void resizePatiently(long wanted) {
       for (int pause = 0;
           pause < MOST_PAUSES && wanted <= root.loneLimit() && !tryResize(wanted);

@@ -3,10 +3,13 @@ package dev.hindsight.core;
 import java.util.Objects;
 
 /**
- * A build of the program, and the cluster levels at which it can run.
+ * A build of the program, and the cluster levels at which it can run beside other releases.
  *
  * <p>A level is a set of file formats, messages and ledger rules. A cluster has one, which only
  * rises. Nothing of a higher level is written, sent or applied, so releases can be mixed.
+ *
+ * <p>A cluster below {@code lowestLevel} still opens, but only if all its nodes run this release.
+ * It keeps that level's files and ledger rules, and uses the messages of {@code lowestLevel}.
  */
 public record Release(String name, int lowestLevel, int highestLevel) {
   public static final int FIRST_LEVEL = 1;
@@ -22,7 +25,7 @@ public record Release(String name, int lowestLevel, int highestLevel) {
   public static final Release OWN =
       new Release(
           Objects.toString(Release.class.getPackage().getImplementationVersion(), "unreleased"),
-          FIRST_LEVEL,
+          SECOND_LEVEL,
           LATEST_LEVEL);
 
   /** Fails as {@code TOO_NEW} if a later release wrote something. Check its checksum first. */
@@ -42,23 +45,15 @@ public record Release(String name, int lowestLevel, int highestLevel) {
     }
   }
 
-  /** Why one who runs this release has no place in a cluster of that level. */
+  /** Why one who runs this release has no place in a cluster of a later level. */
   public HindsightException refusal(String who, int level) {
-    boolean tooNew = level > highestLevel;
     return new HindsightException(
-        tooNew ? ErrorCode.TOO_NEW : ErrorCode.UNSUPPORTED,
-        "%s is refused: the cluster is at level %d, and release %s has %s; %s"
-            .formatted(
-                who,
-                level,
-                name,
-                levels(),
-                tooNew
-                    ? "use a newer Hindsight"
-                    : "run 'cluster upgrade --finish' under an earlier release first"));
+        ErrorCode.TOO_NEW,
+        "%s is refused: the cluster is at level %d, and release %s has %s; use a newer Hindsight"
+            .formatted(who, level, name, levels()));
   }
 
-  /** In words. */
+  /** Its levels in words, for messages. */
   public String levels() {
     return lowestLevel == highestLevel
         ? "level " + lowestLevel
@@ -67,6 +62,12 @@ public record Release(String name, int lowestLevel, int highestLevel) {
 
   public boolean sharesLevelWith(Release other) {
     return lowestLevel <= other.highestLevel && other.lowestLevel <= highestLevel;
+  }
+
+  /** Whether this release may run beside another in a cluster of that level, or 0 if unknown. */
+  public boolean mixesWith(Release other, int level) {
+    return sharesLevelWith(other)
+        && (level == 0 || level >= lowestLevel || other.highestLevel >= highestLevel);
   }
 
   /** Every release reads this: never change it. */

@@ -41,7 +41,10 @@ public final class LastRows implements AutoCloseable {
     void accept(Slice row, long rank);
   }
 
-  /** The same, with the rank of the row that is nothing but this one's key, or -1. */
+  /**
+   * Takes each distinct row once, with the rank of the row that is nothing but this one's key, or
+   * -1.
+   */
   interface KeyedVisitor {
     void accept(Slice row, long rank, long rankOfKey);
   }
@@ -152,7 +155,10 @@ public final class LastRows implements AutoCloseable {
         rank -> counts.test(rank) ? rank : -1, (row, rank, _) -> visitor.accept(row, rank));
   }
 
-  /** The same, as if each row had been given another rank. A negative one does not count. */
+  /**
+   * Hands over the rows, in no order, as if each row had been given another rank. A negative one
+   * does not count.
+   */
   void drainReranked(LongUnaryOperator ranking, KeyedVisitor visitor) {
     for (Partition partition : partitions) {
       if (partition != null) {

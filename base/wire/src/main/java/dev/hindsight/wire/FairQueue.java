@@ -33,7 +33,10 @@ final class FairQueue {
 
   private final PriorityQueue<Place> waiting = new PriorityQueue<>();
 
-  /** That of the share that went last. One that was idle starts from here, with nothing saved. */
+  /**
+   * The virtual time of the share that went last. One that was idle starts from here, with nothing
+   * saved.
+   */
   private long virtualNow;
 
   private long added;

@@ -290,6 +290,18 @@ public final class Fiber extends ScheduledFiber {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber && fiber.isLong;
   }
 
+  /** Whether the caller's request has taken so much work that it is no longer a light one. */
+  public static boolean hasComputedMuch() {
+    return getCurrentContinuation(SCOPE) instanceof Fiber fiber && fiber.isMostlyComputation();
+  }
+
+  /** Says that the caller works for such a request. It keeps its level. */
+  public static void serveComputation() {
+    if (getCurrentContinuation(SCOPE) instanceof Fiber fiber) {
+      fiber.servesComputation = true;
+    }
+  }
+
   /** For how long the calling fiber had computed when it last gave up its loop. */
   public static long usedNanos() {
     return getCurrentContinuation(SCOPE) instanceof Fiber fiber ? fiber.usedNanos : 0;

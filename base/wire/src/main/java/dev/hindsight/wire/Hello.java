@@ -44,8 +44,12 @@ record Hello(String caller, Release release) {
     if (level > release.highestLevel()) {
       return release.refusal(caller, level).getMessage();
     }
-    return release.sharesLevelWith(own)
+    if (!release.sharesLevelWith(own)) {
+      return "it has %s, and %s has %s".formatted(own.levels(), caller, release.levels());
+    }
+    return own.mixesWith(release, level)
         ? null
-        : "it has %s, and %s has %s".formatted(own.levels(), caller, release.levels());
+        : "it has release %s, and at level %d it does not work with %s, which has release %s"
+            .formatted(own.name(), level, caller, release.name());
   }
 }

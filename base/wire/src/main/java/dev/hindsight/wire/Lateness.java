@@ -22,7 +22,7 @@ final class Lateness {
   /** A ration of this size is no limit. */
   private static final int AMPLE = 64;
 
-  /** Nor is any, this long after the last long wait. */
+  /** A ration ends this long after the last long wait. */
   private static final long REMEMBERED_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private int late;

@@ -69,7 +69,10 @@ public final class LoopBacklog {
   private int pendingShares;
   private long ended;
 
-  /** Those of them that are not ready yet: how many, their work, and the sum of when they left. */
+  /**
+   * The fibers in the backlog that are not ready yet: how many, their work, and the sum of when
+   * they left.
+   */
   private int away;
 
   private long awayNanos;
@@ -126,8 +129,9 @@ public final class LoopBacklog {
   }
 
   /**
-   * That wait by what the share's eldest fibers have met. Costs are learnt only as fibers end, and
-   * leave out all else that the loop does, so a new or starved process is far slower than they say.
+   * A share's wait, judged by what its eldest fibers have met. Costs are learnt only as fibers end,
+   * and leave out all else that the loop does, so a new or starved process is far slower than they
+   * say.
    */
   public long waitByEldest(ClientShare share, long now) {
     Part part = partOf(share);

@@ -55,7 +55,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
     this(cluster, self, loopCount, credentials, Release.OWN);
   }
 
-  NettyNetwork(
+  /** Starts the loops of a network that claims to be of some release, as tests of upgrades need. */
+  public NettyNetwork(
       String cluster,
       String self,
       int loopCount,

@@ -21,7 +21,7 @@ final class PeerTable {
   private final EventLoop loop;
   private final Map<String, Peer> peers = new HashMap<>();
 
-  /** The same nodes over second connections. */
+  /** The nodes again, over second connections. */
   private final Map<String, Peer> apartPeers = new HashMap<>();
 
   private @Nullable Future<?> sweep;

@@ -34,7 +34,9 @@ import java.util.stream.Stream;
  *
  * <p>Light queries also need cores in the kernel and in other processes. So on a machine that has
  * none idle, long fibers rest, the more so the busier the loop is with light ones. A step that only
- * ends because its slice is over asks nothing of others, so it does not count for that.
+ * ends because its slice is over asks nothing of others, so it does not count for that. Nor does
+ * the work of a request that has proved to be {@linkplain Fiber#hasComputedMuch mostly
+ * computation}, on any node.
  *
  * <p>On a starved loop the lower levels get next to nothing, and a request that was let in must
  * still end in time. So a fiber that is behind its {@link Pace} leaves them for a line that has as
@@ -115,7 +117,10 @@ public final class RunQueue {
   /** The time that each level has had, times two to the level. The lowest goes next. */
   private final long[] virtualNanos = new long[LINES];
 
-  /** That of the level that went last. One that was idle starts from here, with nothing saved. */
+  /**
+   * The virtual time of the level that went last. One that was idle starts from here, with nothing
+   * saved.
+   */
   private long virtualNow;
 
   private boolean drainDue;
@@ -142,7 +147,7 @@ public final class RunQueue {
   /** The part of the light work whose steps end in a wait or an answer. */
   private double requestLoad;
 
-  private long wholeSliceNanos;
+  private long computedNanos;
   private long judgedNanos = lightRanNanos;
   private double longShare = 1;
   private double coreShare = 1;
@@ -158,7 +163,7 @@ public final class RunQueue {
     this.contended = contended;
   }
 
-  /** That of the caller's own loop. */
+  /** The queue of the caller's own loop. */
   public static RunQueue of(EventExecutor loop) {
     RunQueue queue = OWN.getIfExists();
     return queue != null ? queue : start(loop, new CoreContention()::isPresent);
@@ -252,9 +257,11 @@ public final class RunQueue {
     return coreShare < 0.5 && now - meteredNanos < STARVED_NANOS;
   }
 
-  /** Whether it has been {@linkplain #isShortOfCore short of its core} at any time just now. */
-  public boolean wasShortOfCore(long now) {
-    return now - shortOfCoreNanos < STARVED_NANOS;
+  /** Whether it has been {@linkplain #isShortOfCore short of its core} in the last seconds. */
+  public boolean wasLatelyShortOfCore() {
+    // Every query asks, and the end of the last step mostly tells without a look at the clock.
+    return ranUntilNanos - shortOfCoreNanos < STARVED_NANOS
+        && Time.nanos() - shortOfCoreNanos < STARVED_NANOS;
   }
 
   /** The one that a fiber counts in, unless it is long. */
@@ -359,9 +366,9 @@ public final class RunQueue {
     return turns.get(level);
   }
 
-  /** Hears that the light step which {@link #ran} is about to hear of did nothing but compute. */
-  void usedWholeSlice(long nanos) {
-    wholeSliceNanos += nanos;
+  /** Hears that the light step which {@link #ran} is about to hear of was computation. */
+  void onlyComputed(long nanos) {
+    computedNanos += nanos;
   }
 
   /**
@@ -397,11 +404,11 @@ public final class RunQueue {
     double windows = (double) (now - windowNanos) / WINDOW_NANOS;
     double load = (double) lightNanos / (double) (now - windowNanos);
     lightLoad += (load - lightLoad) * Math.min(1, windows / 3);
-    double ofRequests = (double) (lightNanos - wholeSliceNanos) / (double) (now - windowNanos);
+    double ofRequests = (double) (lightNanos - computedNanos) / (double) (now - windowNanos);
     requestLoad += (ofRequests - requestLoad) * Math.min(1, windows / 3);
     windowNanos = now;
     lightNanos = 0;
-    wholeSliceNanos = 0;
+    computedNanos = 0;
     if (requestLoad > MOST_IDLE_LOAD) {
       busyUntilNanos = now + 2 * WINDOW_NANOS;
     }

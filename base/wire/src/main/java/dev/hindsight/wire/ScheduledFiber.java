@@ -18,6 +18,13 @@ abstract class ScheduledFiber extends Continuation {
    */
   static final long METERED_NANOS = 5_000_000;
 
+  /**
+   * A request that has used more, here and on other nodes, is mostly computation. Long fibers do
+   * not rest for it, or queries that are a little lighter than they are would keep them off idle
+   * cores.
+   */
+  static final long REQUEST_NANOS = 2_000_000;
+
   /** Until it is in a loop's hands, a fiber has this share. */
   static final ClientShare UNPLACED = new ClientShare(new CpuAccount());
 
@@ -54,6 +61,9 @@ abstract class ScheduledFiber extends Continuation {
 
   /** Whether it runs a {@link Computation}, or waits for its guest to. */
   boolean isComputing;
+
+  /** Whether it works for a request of another fiber that is past {@link #REQUEST_NANOS}. */
+  boolean servesComputation;
 
   boolean isLong;
   boolean isHastened;
@@ -116,6 +126,10 @@ abstract class ScheduledFiber extends Continuation {
     return level() >= RunQueue.SLOW && pace.isOverdue(usedNanos + elsewhereNanos, now);
   }
 
+  boolean isMostlyComputation() {
+    return servesComputation || usedNanos + elsewhereNanos > REQUEST_NANOS;
+  }
+
   int level() {
     return isHastened ? Math.min(RunQueue.SLOW, earnedLevel()) : earnedLevel();
   }
@@ -155,6 +169,7 @@ abstract class ScheduledFiber extends Continuation {
     leaveBacklog();
     wokenNanos = fromNanos;
     boolean wasComputing = isComputing;
+    boolean wasRequest = !isMostlyComputation();
     run();
     if (hasWaited && isDone()) {
       queue.unfinished.remove(this);
@@ -174,8 +189,8 @@ abstract class ScheduledFiber extends Continuation {
     if (coreBefore >= 0) {
       queue.metered(nanos, now - fromNanos);
     }
-    if (isSliceOver && level < RunQueue.SLOW) {
-      queue.usedWholeSlice(now - fromNanos);
+    if ((isSliceOver || servesComputation || !wasRequest) && level < RunQueue.SLOW) {
+      queue.onlyComputed(now - fromNanos);
     }
     queue.ran(line, level, isBorrowed || wasComputing || isComputing, fromNanos, now);
     countIfLate(queue, now);

@@ -80,6 +80,26 @@ class LevelsTest {
   }
 
   @Test
+  void belowItsLowestLevelAReleaseTalksOnlyToItself() {
+    NettyNetwork later = start("later", 2, 3);
+    NettyNetwork same = start("same", 2, 3);
+    NettyNetwork old = start("old", 1, 2);
+    Address address = later.listen(Address.parse("127.0.0.1:0"));
+    List.of(same, old).forEach(caller -> caller.locate("later", address));
+    later.learnLevel(1);
+
+    NetworkTest.call(same, "later").join();
+    assertEquals(
+        "later is unreachable: it has release r3, and at level 1 it does not work with old, which has release r2",
+        NetworkTest.failureOf(NetworkTest.call(old, "later")).getMessage());
+
+    NettyNetwork finished = start("finished", 1, 2);
+    finished.locate("later", address);
+    finished.learnLevel(2);
+    NetworkTest.call(finished, "later").join();
+  }
+
+  @Test
   void releasesWithNoLevelInCommonDoNotTalk() {
     NettyNetwork far = start("far", 2, 3);
     connect(far, start("old", 1, 1));

@@ -189,12 +189,42 @@ class RunQueueTest {
           RunQueue queue = RunQueue.start(own, _ -> true);
           long now = Time.nanos();
           for (int step = 0; step < 2000; step++, now += MILLI) {
-            queue.usedWholeSlice(MILLI / 5);
+            queue.onlyComputed(MILLI / 5);
             queue.ran(1, 1, false, now, now + MILLI / 5);
           }
           return queue.longShare(now);
         };
     assertEquals(0.8, own.submit(share).syncUninterruptibly().getNow(), 0.01);
+  }
+
+  /**
+   * Each request takes ten steps that end in a wait, and together they take a tenth of the loop.
+   */
+  @ParameterizedTest
+  @CsvSource({"0, false, 0.4", "3, false, 0.9", "0, true, 0.9"})
+  void longFibersRestOnlyForRequestsThatComputeLittleOnAnyNode(
+      int elsewhereMillis, boolean servesComputation, double expected) throws Exception {
+    Supplier<Boolean> request =
+        () -> {
+          Fiber.charge(elsewhereMillis * MILLI);
+          if (servesComputation) {
+            Fiber.serveComputation();
+          }
+          for (int step = 0; step < 10; step++) {
+            Fiber.sleepNanos(9 * MILLI / 10);
+            own.compute(MILLI / 10);
+          }
+          return Fiber.hasComputedMuch();
+        };
+    own.submit(() -> RunQueue.start(own, _ -> true)).sync();
+    Supplier<Double> share =
+        () -> {
+          for (int count = 0; count < 200; count++) {
+            assertEquals(expected > 0.5, Fiber.await(Fiber.start(own, request)));
+          }
+          return RunQueue.of(own).longShare(Time.nanos());
+        };
+    assertEquals(expected, Fiber.start(own, share).get(20, TimeUnit.SECONDS), 0.05);
   }
 
   @Test

@@ -17,7 +17,7 @@ public record Aggregate(
     boolean star,
     List<Expression> arguments,
     String separator) {
-  /** The same function of other arguments, into another slot. */
+  /** This function of other arguments, into another slot. */
   public Aggregate with(int otherSlot, List<Expression> otherArguments) {
     return new Aggregate(otherSlot, kind, distinct, star, otherArguments, separator);
   }

@@ -101,7 +101,7 @@ public sealed interface Algebra {
    */
   record PathSearch(Operand source, Operand destination, Algebra edge, PathQuery query)
       implements Algebra {
-    /** The same search between other ends, or over other edges. */
+    /** This search between other ends, or over other edges. */
     public PathSearch with(Operand newSource, Operand newDestination, Algebra newEdge) {
       return new PathSearch(newSource, newDestination, newEdge, query);
     }

@@ -196,7 +196,7 @@ record DateTimeValue(DateTimeType type, CivilTime local, String zone) {
         .as(type);
   }
 
-  /** The same instant in another zone, or null if there is no zone with that offset. */
+  /** This instant in another zone, or null if there is no zone with that offset. */
   @Nullable DateTimeValue inZone(BigDecimal offset) {
     if (offset.abs().compareTo(WIDEST_ZONE_SECONDS) > 0 || offset.remainder(MINUTE).signum() != 0) {
       return null;

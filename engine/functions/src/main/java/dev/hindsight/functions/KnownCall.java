@@ -57,7 +57,7 @@ public record KnownCall(
                 || ON_SECOND_ARGUMENT.contains(function)));
   }
 
-  /** The same call with other constants. */
+  /** This call with other constants. */
   public KnownCall replacing(UnaryOperator<Term> replacement) {
     List<@Nullable Argument> replaced = new ArrayList<>(arguments.size());
     for (Argument it : arguments) {

@@ -183,7 +183,7 @@ final class Scalar {
     return (int) scalar & ((1 << (TYPE_BITS + SCALE_BITS)) - 1);
   }
 
-  /** The same value in the form of another scalar, or {@link #NONE}. */
+  /** A scalar's value in the form of another scalar, or {@link #NONE}. */
   static long inFormOf(long other, long scalar) {
     return family(other) != family(scalar) || scale(other) < scale(scalar)
         ? NONE

@@ -86,7 +86,8 @@ public final class TermValues {
   }
 
   /**
-   * The same for the first so many ids, which mostly lie side by side. It says if any is unread.
+   * Writes the scalars of the first so many ids, which mostly lie side by side. It says if any is
+   * {@link #UNREAD}.
    */
   boolean known(int[] ids, int size, long[] into) {
     boolean lacksSome = false;
@@ -118,7 +119,7 @@ public final class TermValues {
     return scalar;
   }
 
-  /** That of a string, or 0 if it is not known. */
+  /** The signature of a string, or 0 if it is not known. */
   long signature(int id) {
     return id >= firstString && id < firstValue ? get(id) : 0;
   }

@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Heavy classes have a purse of their own. Their queries come seldom and one trial costs as much
  * as a run, so they also pay in a large share of the work that they are believed to lose. That
- * halves with each search of the shape that finds nothing.
+ * halves with each search of the shape that finds nothing. A workload of many shapes would take
+ * long to learn that its plans are good, so all but the worst classes also pay less after every few
+ * trials that are lost in a row, in any shape.
  */
 final class Explorer {
   private static final double SHARE_OF_WORK = 0.02;
@@ -120,8 +122,7 @@ final class Explorer {
           Math.max(knownClass.classState.silentSinceNanos - nowNanos, 0) + nowNanos;
     }
     if (waiting.get(knownClass) == heavy) {
-      heavy.deposit(
-          (usualShare(knownClass) + SHARE_OF_LOST_WORK * knownClass.classState.lostShare) * micros);
+      heavy.deposit(heavyShare(knownClass) * micros);
     }
   }
 
@@ -191,11 +192,25 @@ final class Explorer {
   /** What the model expects to save, trusted half as much for each miss in the class's shape. */
   private double lostShare(KnownClass knownClass) {
     double expected = Candidates.expectedSaving(knownClass, model(knownClass));
-    double least =
-        knownClass.selected().forecast().mean() > Trial.BUDGET_MICROS
-            ? LEAST_LOST_SHARE_OF_WORST
-            : LEAST_LOST_SHARE;
+    double least = isAmongWorst(knownClass) ? LEAST_LOST_SHARE_OF_WORST : LEAST_LOST_SHARE;
     return halved(Math.max(least, expected), knownClass.shape.heavyMisses);
+  }
+
+  /** The share of a waiting heavy class's work that goes into the purse. */
+  private double heavyShare(KnownClass knownClass) {
+    double share = usualShare(knownClass) + SHARE_OF_LOST_WORK * knownClass.classState.lostShare;
+    return afterLosses(share, heavy.lostInARow(), isAmongWorst(knownClass));
+  }
+
+  /** What is left of such a share once so many trials have been lost in a row. */
+  static double afterLosses(double share, int lostInARow, boolean isAmongWorst) {
+    return isAmongWorst
+        ? share
+        : Math.max(Math.min(share, SHARE_OF_WORK), halved(share, lostInARow / FREE_MISSES));
+  }
+
+  private static boolean isAmongWorst(KnownClass knownClass) {
+    return knownClass.selected().forecast().mean() > Trial.BUDGET_MICROS;
   }
 
   private static double usualShare(KnownClass knownClass) {
@@ -334,7 +349,7 @@ final class Explorer {
       knownClass.classState.gain = gain(knownClass, tried, comparison.ratio());
       double savedPerRun = comparison.meanMicros() * (1 / Math.max(1e-6, comparison.ratio()) - 1);
       purse.deposit(Math.min(MOST_REWARD_MICROS, REWARD_RUNS * savedPerRun));
-      purse.widen();
+      purse.won();
       if (comparison.isHeavy()) {
         knownClass.isExemplar = true;
         knownClass.shape.heavyMisses = 0;
@@ -351,7 +366,7 @@ final class Explorer {
       knownClass.classState.reject(
           challenger.choices().id(), "not clearly better: needed at least " + evidence);
     }
-    purse.narrow();
+    purse.lost();
     missed(knownClass, purse, micros, purse == heavy || micros < Trial.BUDGET_MICROS);
   }
 

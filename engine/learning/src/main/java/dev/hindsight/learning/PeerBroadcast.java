@@ -72,7 +72,7 @@ final class PeerBroadcast {
     return Math.floorMod(self - hash, count);
   }
 
-  /** The same as a share of all, from 0 to below 1. */
+  /** This gateway's {@link #place} as a share of all, from 0 to below 1. */
   double rank(int hash) {
     return (double) place(hash) / count;
   }

@@ -23,7 +23,9 @@ final class PlanLease {
   /** Other gateways may see other constants, so their trials stand for only so many runs here. */
   private static final int MOST_RUNS_ON_TRUST = 40;
 
-  /** And for only so long, so that with the last one's term it is a minute. */
+  /**
+   * Other gateways' trials stand for only so long, which with the last lease's term is a minute.
+   */
   private static final long MOST_NANOS_ON_TRUST = 60_000_000_000L - TERM_NANOS;
 
   private boolean granted;

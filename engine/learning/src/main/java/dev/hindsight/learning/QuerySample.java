@@ -18,7 +18,7 @@ final class QuerySample {
   /** How old the queries of a duel may be. It adds to {@link PlanLease#TERM_NANOS}. */
   static final long LATEST_NANOS = 12_000_000_000L;
 
-  /** The same for the long duel that follows a failed one. */
+  /** How old the queries may be in the long duel that follows a failed one. */
   static final long LATELY_NANOS = 20_000_000_000L;
 
   private static final int MAX_BYTES_PER_PARAMETER = 256;

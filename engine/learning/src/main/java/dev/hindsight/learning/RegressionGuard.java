@@ -60,7 +60,7 @@ final class RegressionGuard {
 
   private int running;
 
-  /** Those of them that may take seconds, for which the others must not wait. */
+  /** The running trials that may take seconds, for which the others must not wait. */
   private int runningHeavy;
 
   private long adoptions;

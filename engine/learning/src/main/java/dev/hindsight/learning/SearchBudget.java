@@ -16,6 +16,8 @@ final class SearchBudget {
   /** How many may run at once. Only searches that keep winning may make users feel them. */
   private int width;
 
+  private int lostInARow;
+
   SearchBudget(double mostMicros, int mostRunning) {
     this.mostMicros = mostMicros;
     this.mostRunning = mostRunning;
@@ -42,11 +44,18 @@ final class SearchBudget {
     deposit(stake);
   }
 
-  void widen() {
+  /** The trials that have been lost since the last that was won, whatever their shapes. */
+  int lostInARow() {
+    return lostInARow;
+  }
+
+  void won() {
+    lostInARow = 0;
     width = Math.min(mostRunning, width + WIDENING);
   }
 
-  void narrow() {
+  void lost() {
+    lostInARow++;
     width = Math.max(1, width - 1);
   }
 }

@@ -31,7 +31,10 @@ final class Selector {
   /** Shapes with more items can take over a millisecond to plan. */
   private static final int MAX_ITEMS_ON_LOOP = 10;
 
-  /** The same where a pattern has one method and not four, and a greedy order often does. */
+  /**
+   * The most items to plan on the loop where a pattern has one method and not four, and a greedy
+   * order often does.
+   */
   private static final int MAX_ITEMS_FOR_ONE_RUN = 16;
 
   /** An untried plan runs only if, on cautious estimates, it is this many times as cheap. */
@@ -101,7 +104,7 @@ final class Selector {
             : planning);
   }
 
-  /** The same for a plan that outlasts any one request. */
+  /** Plans with no deadline, for a plan that outlasts any one request. */
   <T> T plan(KnownClass knownClass, Supplier<T> planning) {
     return isQuick(knownClass)
         ? planning.get()

@@ -111,6 +111,15 @@ class HeavyLearningTest extends LearningParts {
   }
 
   @Test
+  void heavyClassesPayLessForTrialsWhileAllAreLostUnlessTheyAreAmongTheWorst() {
+    assertEquals(0.32, Explorer.afterLosses(0.32, 2, false));
+    assertEquals(0.08, Explorer.afterLosses(0.32, 6, false));
+    assertEquals(0.02, Explorer.afterLosses(0.32, 600, false));
+    assertEquals(0.01, Explorer.afterLosses(0.01, 600, false));
+    assertEquals(0.32, Explorer.afterLosses(0.32, 600, true));
+  }
+
+  @Test
   void aTrialHasRoomToChaseAnyRun() {
     var endless = new QuerySample.Recent(query(0), "", 500 * Trial.BUDGET_MICROS);
     assertTrue(Trial.budgetFor(List.of(endless)) > 1.25 * endless.micros());

@@ -1,10 +1,10 @@
 package dev.hindsight.operators;
 
 import static dev.hindsight.operators.MatchOperator.NO_SLOT;
-import static dev.hindsight.storage.ShardView.ANY;
-import static dev.hindsight.storage.ShardView.Cursor.PREPARED;
+import static dev.hindsight.quads.ShardView.ANY;
+import static dev.hindsight.quads.ShardView.Cursor.PREPARED;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import org.jspecify.annotations.Nullable;
 
 /**

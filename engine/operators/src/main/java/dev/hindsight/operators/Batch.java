@@ -61,7 +61,7 @@ public record Batch(int[][] columns, int size) {
     return new Batch(copy, size);
   }
 
-  /** The same rows, with all other slots unbound. */
+  /** These rows, with all but some slots unbound. */
   Batch only(int[] slots) {
     int[][] kept = new int[columns.length][];
     for (int slot : slots) {
@@ -109,7 +109,7 @@ public record Batch(int[][] columns, int size) {
     return keep(rows, count);
   }
 
-  /** The same as {@link #select}, for ascending rows. */
+  /** Like {@link #select}, for ascending rows. */
   Batch keep(int[] rows, int count) {
     return count == size ? this : select(rows, count);
   }

@@ -8,8 +8,8 @@ public final class BatchTerms {
   private BatchTerms() {}
 
   /**
-   * The same plan, for a {@link ShardRun} whose sink drops its ids when told. From its first BIND
-   * on, the terms of a batch may end with that batch, if no later stage gathers rows.
+   * A plan with equal results, for a {@link ShardRun} whose sink drops its ids when told. From its
+   * first BIND on, the terms of a batch may end with that batch, if no later stage gathers rows.
    */
   public static Plan bounded(Plan plan) {
     if (plan instanceof Plan.Sequence(List<Plan.Stage> stages)) {

@@ -2,7 +2,7 @@ package dev.hindsight.operators;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.functions.TermOrder;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Arrays;

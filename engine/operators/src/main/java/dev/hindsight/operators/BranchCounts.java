@@ -16,7 +16,7 @@ final class BranchCounts {
 
   private record Id(long members, long keys) {}
 
-  /** Those of one join in one run. */
+  /** The counts of one join in one run. */
   private static final class OfJoin implements Run.Booked {
     final Map<Id, BranchCounts> all = new HashMap<>();
 

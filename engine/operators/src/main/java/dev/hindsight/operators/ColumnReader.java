@@ -114,6 +114,7 @@ public final class ColumnReader {
 
   /** Writes a run's ids for the terms of the columns from one on, from an index on in each. */
   public void read(ShardRun run, int firstColumn, int[][] into, int from) {
+    run.willMove((long) rows * (starts.length - firstColumn));
     int[] firstIds = new int[sizes.length];
     int[][] knownIds = new int[sizes.length][];
     resolveEntries(run, firstIds, knownIds);

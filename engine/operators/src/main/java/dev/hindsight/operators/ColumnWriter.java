@@ -28,6 +28,7 @@ public final class ColumnWriter implements RowsWriter {
 
   private static final int CELLS_AT_A_TIME = 2048;
   private static final int MOST_RECENT = 1024;
+  private static final int MOST_RECENTLY_READ = 4096;
 
   /** A cell whose term has yet to be read. */
   private static final int PENDING = -1;
@@ -50,6 +51,10 @@ public final class ColumnWriter implements RowsWriter {
   private final TupleSet readIds = new TupleSet(1);
 
   private int[] readCells = new int[8];
+
+  /** The same as {@link #recent} for those ids. It is empty until a page has read many cells. */
+  private long[] recentlyRead = {};
+
   private final int[][] one = new int[1][1];
   private int[] scratch = {};
   private int entryCount;
@@ -79,6 +84,7 @@ public final class ColumnWriter implements RowsWriter {
         + longTermBytes
         + slice.ownBytes()
         + (long) Integer.BYTES * cells.length * (rows + cells[0].length)
+        + (long) Long.BYTES * recentlyRead.length
         + JoinTable.bytes(1, series.size() + readIds.size());
   }
 
@@ -118,7 +124,7 @@ public final class ColumnWriter implements RowsWriter {
       long known = cache[index & (cache.length - 1)];
       int first = (int) known;
       if (code == 0) {
-        first = ids[from + at] == Terms.UNBOUND ? 0 : PENDING;
+        first = recentCell(ids[from + at]);
         pending |= first == PENDING;
       } else if ((int) (known >>> Integer.SIZE) != index) {
         first = firstCell(ids[from + at], index);
@@ -127,6 +133,12 @@ public final class ColumnWriter implements RowsWriter {
       into[rows + at] = first | (code & Series.NUMBER_MASK);
     }
     return pending;
+  }
+
+  /** The cell of an id that has no code, if that is at hand, and else {@link #PENDING}. */
+  private int recentCell(int id) {
+    long known = recentlyRead.length == 0 ? 0 : recentlyRead[id & (recentlyRead.length - 1)];
+    return id == Terms.UNBOUND ? 0 : (int) (known >>> Integer.SIZE) == id ? (int) known : PENDING;
   }
 
   /** The cell of the first term of an id's series, which has that index in the id's code. */
@@ -146,6 +158,9 @@ public final class ColumnWriter implements RowsWriter {
   }
 
   private int addPending(int[][] columns, int from, int count, long mostBytes) {
+    if (recentlyRead.length == 0 && rows + count >= MOST_RECENT) {
+      recentlyRead = new long[MOST_RECENTLY_READ];
+    }
     for (int at = 0; at < count; at++) {
       if (at % Terms.READ_AHEAD == 0) {
         willRead(columns, from, at, Math.min(count, at + Terms.READ_AHEAD));
@@ -171,7 +186,9 @@ public final class ColumnWriter implements RowsWriter {
         count += cells[i][rows + at] == PENDING ? 1 : 0;
       }
     }
-    run.willRead(new int[][] {ids}, 0, count);
+    if (count > 1) {
+      run.willRead(new int[][] {ids}, 0, count);
+    }
   }
 
   private int readCell(int id) {
@@ -185,6 +202,9 @@ public final class ColumnWriter implements RowsWriter {
               ? addEntry()
               : firstCell(id, code >>> Series.NUMBER_BITS) | (code & Series.NUMBER_MASK);
       readCells = with(readCells, number, cell);
+    }
+    if (recentlyRead.length > 0) {
+      recentlyRead[id & (recentlyRead.length - 1)] = (long) id << Integer.SIZE | readCells[number];
     }
     return readCells[number];
   }

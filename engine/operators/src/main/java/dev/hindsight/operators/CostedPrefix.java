@@ -216,7 +216,7 @@ final class CostedPrefix {
     return (leaves >>> next & 1) != 0;
   }
 
-  /** The same, where its last member is known to give so many rows. */
+  /** This prefix, where its last member is known to give so many rows. */
   CostedPrefix givingAtLeast(double least) {
     if (made >= least) {
       return this;

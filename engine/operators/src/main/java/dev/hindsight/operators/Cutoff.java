@@ -10,6 +10,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,10 @@ final class Cutoff {
   private static final int ROWS_PER_NEEDED = 4;
 
   private static final int SLICE_GROWTH = 4;
+
+  /** Of so many batches' least parts, one goes ahead to give a threshold if keys must be parsed. */
+  private static final int LEAST_PARTS_FOR_LEAD = 8;
+
   private static final long MOST_KEY_BYTES = 8 << 20;
 
   /** After this many batches, the threshold hears of one row in so many. */
@@ -91,6 +96,7 @@ final class Cutoff {
     long finished;
     long watched;
     boolean givenUp;
+    boolean hasLed;
 
     /** Whether the threshold has heard of all rows. */
     boolean isFinal;
@@ -157,7 +163,11 @@ final class Cutoff {
             && later.accept(rows.where(row -> column[row] == Terms.UNBOUND));
       }
     }
-    for (Batch rest = rows; rest.size() > 0; ) {
+    int lead = lead(run, state, rows);
+    if (lead > 0 && (!later.accept(rows.range(0, lead)) || !flush.getAsBoolean())) {
+      return false;
+    }
+    for (Batch rest = rows.range(lead, rows.size()); rest.size() > 0; ) {
       state = run.local(this, State::new);
       boolean slices = rest.size() > 2 * state.slice;
       Ranked ranked = slices || state.threshold.isKnown() ? contenders(run, state, rest) : null;
@@ -182,6 +192,11 @@ final class Cutoff {
         plan.identity().length > 0 ? run.local(this, State::new) : (State) run.existing(this);
     if (state == null) {
       return sink.accept(rows);
+    }
+    int lead = lead(run, state, rows);
+    if (lead > 0) {
+      return finish(run, rows.range(0, lead), sink)
+          && finish(run, rows.range(lead, rows.size()), sink);
     }
     state.finished += rows.size();
     long mostWatched =
@@ -219,8 +234,30 @@ final class Cutoff {
   }
 
   private boolean isActive(Run run, State state) {
-    long least = Math.max(2L * plan.needed(), run.batchRows() / LEAST_PART_OF_BATCH);
-    return !state.givenUp && (plan.exact() || Math.max(state.reached, state.finished) > least);
+    return !state.givenUp
+        && (plan.exact() || Math.max(state.reached, state.finished) > leastRows(run));
+  }
+
+  private long leastRows(Run run) {
+    return Math.max(2L * plan.needed(), run.batchRows() / LEAST_PART_OF_BATCH);
+  }
+
+  /**
+   * How many of the first rows should go ahead, once in a run. Keys that have no quick ranks, such
+   * as names from stores, are far cheaper to compare with a threshold than to sort.
+   */
+  private int lead(Run run, State state, Batch rows) {
+    long lead = leastRows(run) + 1;
+    if (state.hasLed
+        || state.givenUp
+        || state.threshold.isKnown()
+        || rows.size() < LEAST_PARTS_FOR_LEAD * lead
+        || !(plan.key().value() instanceof Operand.Variable)) {
+      return 0;
+    }
+    state.hasLed = true;
+    int[] keys = Arrays.copyOf(rows.columns(keySlots)[0], (int) lead);
+    return TermOrder.quickRanks(run.terms(), keys) == null ? keys.length : 0;
   }
 
   /** Rows with the ids of their keys, and ranks in which the best is lowest. */
@@ -228,29 +265,50 @@ final class Cutoff {
 
   /** The rows that are no worse than the threshold; null if it has given up. */
   private @Nullable Ranked contenders(Run run, State state, Batch rows) {
-    int size = rows.size();
-    int[] keys;
-    int[] ranks;
     try {
-      keys = keys(run, rows);
-      keys[size] = state.threshold.isKnown() ? state.threshold.key() : keys[0];
-      ranks = ranks(run, keys);
+      int[] keys = keys(run, rows);
+      Ranked ranked;
+      if (state.threshold.isKnown()) {
+        keys[rows.size()] = state.threshold.key();
+        ranked = reachingLast(run, rows, keys);
+      } else {
+        keys = Arrays.copyOf(keys, rows.size());
+        ranked = new Ranked(rows, keys, ranks(run, keys));
+      }
+      if (ranked.rows.size() < rows.size()) {
+        run.took(Shortcut.CUTOFF);
+      }
+      return ranked;
     } catch (KeysTooLong _) {
       state.givenUp = true;
       return null;
     }
-    int worst = state.threshold.isKnown() ? ranks[size] : Integer.MAX_VALUE;
+  }
+
+  /** The rows whose keys are no worse than the one that follows all of theirs. */
+  private Ranked reachingLast(Run run, Batch rows, int[] keys) {
+    int size = rows.size();
+    int sign = plan.key().descending() ? -1 : 1;
+    int[] quick = TermOrder.quickRanks(run.terms(), keys);
     int[] kept = new int[size];
     int count = 0;
-    for (int row = 0; row < size; row++) {
-      kept[count] = row;
-      count += ranks[row] <= worst ? 1 : 0;
+    if (quick != null) {
+      for (int row = 0; row < size; row++) {
+        kept[count] = row;
+        count += sign * (quick[row] - quick[size]) <= 0 ? 1 : 0;
+      }
+      run.spend(size);
+    } else {
+      IntUnaryOperator against = TermOrder.comparedWith(run.terms(), keys[size]);
+      for (int row = 0; row < size; row++) {
+        kept[count] = row;
+        count += sign * Integer.signum(against.applyAsInt(keys[row])) <= 0 ? 1 : 0;
+        run.spend(OrderOperator.EFFORT_TO_RANK);
+      }
     }
-    if (count < size) {
-      run.took(Shortcut.CUTOFF);
-    }
-    return new Ranked(
-        rows.keep(kept, count), Batch.gather(keys, kept, count), Batch.gather(ranks, kept, count));
+    int[] own = Batch.gather(keys, kept, count);
+    int[] ranks = quick == null ? ranks(run, own) : bestLowest(Batch.gather(quick, kept, count));
+    return new Ranked(rows.keep(kept, count), own, ranks);
   }
 
   /** The id of each row's key, and one place more. */
@@ -283,6 +341,10 @@ final class Cutoff {
                 throw new KeysTooLong();
               }
             });
+    return bestLowest(ranks);
+  }
+
+  private int[] bestLowest(int[] ranks) {
     if (!plan.key().descending()) {
       return ranks;
     }

@@ -19,7 +19,7 @@ final class FilterVerdicts {
   private static final int PAGE_BITS = 12;
   private static final int PAGE_BYTES = (1 << PAGE_BITS) / 4;
 
-  /** Those of the latest few filters on one dictionary. For any thread. */
+  /** The verdicts of the latest few filters on one dictionary. For any thread. */
   static final class Recent {
     private static final int MOST = 4;
 

@@ -26,7 +26,7 @@ public final class Foresight {
     return of(new ConjunctionMembers(join.stages(), true, join.pinned()));
   }
 
-  /** Those of one walk or modifier, without those of the plans that feed it. */
+  /** The shortcuts of one walk or modifier, without those of the plans that feed it. */
   public static Set<Shortcut> ofStep(Plan plan) {
     return switch (plan) {
       case Plan.Closure path when path.merges() -> Set.of(Shortcut.MERGED_STARTS);

@@ -56,7 +56,7 @@ final class GroupOperator implements Operator {
     return run(run, input, sink, null);
   }
 
-  /** The same for a reader that needs only some groups. */
+  /** This operator for a reader that needs only some groups. */
   Operator giving(TopGroups top) {
     return new Operator() {
       @Override

@@ -7,7 +7,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Terms;
 import dev.hindsight.core.Time;
 import dev.hindsight.functions.TermValues;
-import dev.hindsight.storage.ShardView.SortedTerms;
+import dev.hindsight.quads.ShardView.SortedTerms;
 import java.lang.ref.WeakReference;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;

@@ -181,7 +181,7 @@ public final class KeyedRows {
     return kept;
   }
 
-  /** The same for rows of one value, which most are, at half the cost. */
+  /** Does {@link #keepNewRows} for rows of one value, which most are, at half the cost. */
   private static int keepNewValues(int[] column, int from, int to, int start, int[] table) {
     int cells = (int) Math.min(table.length, (long) SPARSE_CELLS_PER_VALUE * (to - from));
     int kept = start;

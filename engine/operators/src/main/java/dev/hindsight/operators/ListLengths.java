@@ -1,6 +1,6 @@
 package dev.hindsight.operators;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import org.jspecify.annotations.Nullable;
 
 /** Multiplies counted rows by the number of a pattern's matches, which the index knows unread. */

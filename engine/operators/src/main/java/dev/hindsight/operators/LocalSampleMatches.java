@@ -2,7 +2,7 @@ package dev.hindsight.operators;
 
 import static dev.hindsight.operators.MatchOperator.PLACES;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 
 /** What scouts find in the local shard. */

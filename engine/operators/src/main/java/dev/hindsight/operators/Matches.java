@@ -3,7 +3,7 @@ package dev.hindsight.operators;
 import static dev.hindsight.operators.MatchOperator.NO_SLOT;
 import static dev.hindsight.operators.MatchOperator.PLACES;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 
 /**

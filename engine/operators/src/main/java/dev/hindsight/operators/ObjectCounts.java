@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

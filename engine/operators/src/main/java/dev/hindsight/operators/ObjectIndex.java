@@ -3,7 +3,7 @@ package dev.hindsight.operators;
 import dev.hindsight.algebra.VariableLimit;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.functions.TermOrder;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.core.Doorkeeper;
 import dev.hindsight.core.MemoryAccount;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

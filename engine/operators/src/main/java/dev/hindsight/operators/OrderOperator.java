@@ -28,7 +28,7 @@ final class OrderOperator implements Operator {
   private static final int MIN_ROWS_TO_CUT = 1000;
 
   /** Ranking a row costs about as much as hashing this many. */
-  private static final int EFFORT_TO_RANK = 8;
+  static final int EFFORT_TO_RANK = 8;
 
   private final Operator source;
   private final List<Algebra.SortKey> keys;

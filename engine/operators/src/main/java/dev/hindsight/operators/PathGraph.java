@@ -91,7 +91,7 @@ final class PathGraph {
     return bind(new Batch(new int[width][], some.length), slot, some);
   }
 
-  /** That of its term, and those that a walk carries. */
+  /** The slot of a node's term, and those that a walk carries. */
   private int[] slotsOfNode(int slot) {
     int[] slots = new int[1 + plan.carried().length];
     slots[0] = slot;

@@ -2,7 +2,7 @@ package dev.hindsight.operators;
 
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;

@@ -222,7 +222,7 @@ public abstract class Run extends RunMemory {
     }
   }
 
-  /** Those of the innermost EXISTS, if the batch stems from its rows. */
+  /** The first matches of the innermost EXISTS, if the batch stems from its rows. */
   public final @Nullable FirstMatches firstMatches(Batch batch) {
     return firstMatches != null && firstMatches.isOriginOf(batch) ? firstMatches : null;
   }

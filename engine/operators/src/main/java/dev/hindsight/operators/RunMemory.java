@@ -85,7 +85,10 @@ public abstract class RunMemory implements Scope {
   /** For a point where nothing holds an id but {@link IdHolder}s. */
   public void forgetTermsIfMany() {}
 
-  /** The same where forgetting seldom pays, so it waits until terms would soon be a danger. */
+  /**
+   * Like {@link #forgetTermsIfMany}, where forgetting seldom pays, so it waits until terms would
+   * soon be a danger.
+   */
   final void forgetTermsIfTooMany() {
     if (termBytes() > spillBytes() / 2) {
       forgetTermsIfMany();

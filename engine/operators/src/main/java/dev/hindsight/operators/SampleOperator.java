@@ -4,7 +4,7 @@ import static dev.hindsight.operators.MatchOperator.NO_SLOT;
 import static dev.hindsight.operators.MatchOperator.PLACES;
 
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.HashMap;
 import java.util.Map;
 

@@ -2,7 +2,7 @@ package dev.hindsight.operators;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.text.index.Candidates;
 import dev.hindsight.text.index.IndexSnapshot;
 import dev.hindsight.text.index.Searchable;

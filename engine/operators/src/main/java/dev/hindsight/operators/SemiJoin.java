@@ -4,7 +4,7 @@ import static dev.hindsight.operators.MatchOperator.NO_SLOT;
 import static dev.hindsight.operators.MatchOperator.STOPPED;
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import org.jspecify.annotations.Nullable;
 
 /**

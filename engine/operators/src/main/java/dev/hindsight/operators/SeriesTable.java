@@ -3,7 +3,7 @@ package dev.hindsight.operators;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 import java.util.BitSet;
 

@@ -47,7 +47,7 @@ public enum Shortcut {
   /** A star went whole to each of several stores, for the subjects that one alone has. */
   WHOLE_STAR,
 
-  /** Such a star was joined at the gateway for the subjects that stores share. */
+  /** A star that was sent whole was joined at the gateway for the subjects that stores share. */
   SHARED_SUBJECTS,
 
   /** A store sent equal rows once, with their number. */
@@ -56,7 +56,9 @@ public enum Shortcut {
   /** Stores aggregated the rows of one step of a join, and sent only their groups. */
   AGGREGATED_IN_STORE,
 
-  /** Such groups had counts of distinct subjects, which only one store each has. */
+  /**
+   * Groups that stores aggregated had counts of distinct subjects, which only one store each has.
+   */
   DISTINCT_IN_STORE,
 
   /** Another plan gave the answer when rows had begun to multiply in the gateway. */

@@ -1,6 +1,6 @@
 package dev.hindsight.operators;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;

@@ -1,6 +1,6 @@
 package dev.hindsight.operators;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

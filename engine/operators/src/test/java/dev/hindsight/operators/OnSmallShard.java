@@ -10,9 +10,9 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
-import dev.hindsight.storage.ShardChange;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardView;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,8 +74,12 @@ abstract class OnSmallShard {
     int spills;
 
     TestRun(int batchRows, long spillBytes) {
+      this(view, batchRows, spillBytes);
+    }
+
+    TestRun(ShardView shard, int batchRows, long spillBytes) {
       super(
-          view,
+          shard,
           new Term[0],
           Dataset.EVERYTHING,
           null,

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public record PseudoGraphs(Predicate<Term> holdsTriples) {
   public static final String RDFLIB_DEFAULT = "urn:x-rdflib:default";
 
-  /** Those of rdflib, Jena, GraphDB, Stardog, RDF4J, Neptune and Blazegraph. */
+  /** The names of rdflib, Jena, GraphDB, Stardog, RDF4J, Neptune and Blazegraph. */
   private static final Set<Term> NAMES =
       Stream.of(
               List.of(Term.iri(RDFLIB_DEFAULT)),

@@ -62,17 +62,17 @@ public record Query(
         Congestion.IGNORED);
   }
 
-  /** The same query, reading another copy. */
+  /** This query, reading another copy. */
   public Query on(ServingCopy other) {
     return with(stores, footprint, other, congestion);
   }
 
-  /** The same query, waiting elsewhere. */
+  /** This query, waiting elsewhere. */
   public Query heldBy(Congestion other) {
     return with(stores, footprint, copy, other);
   }
 
-  /** The same query on those of its stores that are in a mask. */
+  /** This query on those of its stores that are in a mask. */
   public Query within(long mask) {
     return with(stores & mask, footprint, copy, congestion);
   }
@@ -94,7 +94,7 @@ public record Query(
         && !blocks.everyPredicate(it -> (coverage.stores(it) & catalog.summary().stores(it)) == 0);
   }
 
-  /** The same with an empty footprint. */
+  /** This query with an empty footprint. */
   public Query watched() {
     return with(stores, new Footprint(), copy, congestion);
   }
@@ -115,13 +115,13 @@ public record Query(
         waits);
   }
 
-  /** The same as with {@code planner=baseline}, for no request. */
+  /** This query as with {@code planner=baseline}, for no request. */
   public Query asBaseline(Deadline newDeadline) {
     return new Query(shape, parameters, dataset, catalog, stores, newDeadline, true, false, null)
         .on(copy);
   }
 
-  /** The same constants on another snapshot, as a trial needs. */
+  /** This query's constants on another snapshot, as a trial needs. */
   public Query replay(Catalog snapshot, Deadline newDeadline) {
     return new Query(
             shape, parameters, dataset, snapshot, stores, newDeadline, baseline, false, null)

@@ -1,8 +1,8 @@
 package dev.hindsight.query;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.storage.ShardView;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's own merged copy of some of the stores' data. */

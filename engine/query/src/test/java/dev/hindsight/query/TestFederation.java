@@ -22,6 +22,9 @@ import dev.hindsight.core.Terms;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.fragment.FragmentService;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
+import dev.hindsight.quads.ShardViews;
 import dev.hindsight.query.plan.Choices;
 import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.plan.Estimates;
@@ -33,10 +36,7 @@ import dev.hindsight.query.run.PreparedPlan;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
-import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.storage.ShardViews;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Loops;
 import dev.hindsight.wire.Network;
@@ -104,7 +104,7 @@ public final class TestFederation implements Network, AutoCloseable {
     this(folder, MemoryAccount.PROCESS, shardCounts);
   }
 
-  /** The same, with the memory that the replicas share. */
+  /** Stores with the given shard counts, and the memory that the replicas share. */
   public TestFederation(Path folder, MemoryAccount replicas, int... shardCounts) {
     Layout layout = Layout.EMPTY;
     for (int store = 0; store < shardCounts.length; store++) {
@@ -330,7 +330,10 @@ public final class TestFederation implements Network, AutoCloseable {
     return select(query(parsed), random);
   }
 
-  /** The same beside a copy that covers everything, or some predicates of some stores. */
+  /**
+   * The answer under random plans, beside a copy that covers everything, or some predicates of some
+   * stores.
+   */
   public List<List<Term>> selectOnCopy(ParsedQuery parsed, long stores, RandomGenerator random) {
     return select(onSomeCopy(parsed, stores, random), random);
   }
@@ -349,7 +352,7 @@ public final class TestFederation implements Network, AutoCloseable {
     return select(query, Endpoints.NONE, random);
   }
 
-  /** The same query in a cluster whose stores have tables. See {@link TestTables#placedIn}. */
+  /** A query in a cluster whose stores have tables. See {@link TestTables#placedIn}. */
   public Query onTables(Query query) {
     return query.replay(TestTables.placedIn(query.catalog()), query.deadline());
   }

@@ -17,9 +17,9 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.storage.ShardViews;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
+import dev.hindsight.quads.ShardViews;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +50,8 @@ final class TestTables implements ShardViews, AutoCloseable {
   }
 
   /**
-   * The same version with tables on the nodes "s0-t1", "s0-t2" and so on. Of a store with over two
-   * shards, the last is a part of its own.
+   * A catalog's version with tables on the nodes "s0-t1", "s0-t2" and so on. Of a store with over
+   * two shards, the last is a part of its own.
    */
   static Catalog placedIn(Catalog catalog) {
     List<Change.Setting> settings = new ArrayList<>();

@@ -170,7 +170,9 @@ final class JenaParser extends SPARQLParser11 {
         - (enclosing.isEmpty() ? 0 : enclosing.getFirst().aggregateDepth);
   }
 
-  /** Those of the groups inside it have been dealt with, so the last keywords are its own. */
+  /**
+   * The keywords of the groups inside it have been dealt with, so the last keywords are its own.
+   */
   @Override
   protected void endGroup(ElementGroup group) {
     super.endGroup(group);

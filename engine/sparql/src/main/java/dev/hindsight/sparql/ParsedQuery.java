@@ -22,7 +22,7 @@ public record ParsedQuery(
     List<TemplateTriple> template,
     List<Term> described,
     Dataset dataset) {
-  /** The same query with an equivalent shape, whose outputs are in the same order. */
+  /** This query with an equivalent shape, whose outputs are in the same order. */
   public ParsedQuery with(Shape other, Term[] itsParameters) {
     return new ParsedQuery(other, itsParameters, form, variables, template, described, dataset);
   }
@@ -40,7 +40,7 @@ public record ParsedQuery(
 
   /** A position in a template. */
   public sealed interface Place {
-    /** The same term for every solution. */
+    /** One term for every solution. */
     record Fixed(Term term) implements Place {}
 
     /** The solution's value, by its index among the shape's outputs. It may be unbound. */

@@ -198,7 +198,7 @@ final class PathSearches {
             || names.surroundings().choose(Var.alloc(node)));
   }
 
-  /** That of a setting, or else one that no query can name. */
+  /** The variable of a setting, or else one that no query can name. */
   private Var variable(String setting) {
     Node node = settings.get(setting);
     return node == null ? Var.alloc("?" + setting) : asVariable(setting, node);

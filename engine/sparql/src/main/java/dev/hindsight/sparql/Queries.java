@@ -54,12 +54,14 @@ public final class Queries {
     return recurring != null ? recurring : parseInFull(query, baseIri);
   }
 
-  /** The same with a request's bindings. One that cannot take effect is a {@code BAD_REQUEST}. */
+  /**
+   * Parses a query with a request's bindings. One that cannot take effect is a {@code BAD_REQUEST}.
+   */
   public static ParsedQuery parse(QueryText query) {
     return query.bindings().isEmpty() ? parse(query.text(), query.base()) : BOUND.parse(query);
   }
 
-  /** The same for a query whose different constants may yet be taken for the same. */
+  /** Parses a query whose different constants may yet be taken for the same. */
   public static ParsedQuery parseForMerging(QueryText query) {
     return translate(query, true).checked();
   }
@@ -90,7 +92,7 @@ public final class Queries {
   }
 
   /**
-   * The same for a query that was rewritten.
+   * The text's own words for the variables and constants of a query that was rewritten.
    *
    * @param slots the new slot of each of the text's own, or -1
    */
@@ -104,7 +106,7 @@ public final class Queries {
     return namesIn(new Translation(rewritten, List.of(), slotNames));
   }
 
-  /** The same for what {@link #select} makes. */
+  /** The text's own words for the variables and constants of what {@link #select} makes. */
   public static Map<String, String> namesIn(Element where, List<String> variables) {
     return namesIn(selection(where, variables, new Names()));
   }

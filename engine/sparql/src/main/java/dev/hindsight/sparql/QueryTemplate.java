@@ -74,7 +74,10 @@ final class QueryTemplate {
     return fill(terms, (Term[]) null);
   }
 
-  /** The same, but a call is not checked again for terms that it has passed with. */
+  /**
+   * The query with these terms, or null. A call is not checked again for terms that it has passed
+   * with.
+   */
   @Nullable ParsedQuery fill(Term[] terms, Term @Nullable [] passed) {
     Term[] parameters = marked.parameters().clone();
     for (int i = 0; i < parameters.length; i++) {

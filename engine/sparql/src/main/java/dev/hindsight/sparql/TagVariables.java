@@ -80,7 +80,7 @@ final class TagVariables {
         always ? call("bound", new Operand.Variable(slot)) : LanguageTags.whenTag(List.of(value)));
   }
 
-  /** The same for a variable that holds a tag where a condition is true. */
+  /** Adds a witness for a variable that holds a tag where a condition is true. */
   Algebra witnessedIf(Algebra pattern, int slot, Expression condition) {
     return witnessed(pattern, slot, call(LanguageTags.MARK, new Operand.Variable(slot), condition));
   }

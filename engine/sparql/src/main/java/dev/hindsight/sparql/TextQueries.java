@@ -86,7 +86,7 @@ final class TextQueries {
     return triple.isTriple() && names.bindings().writtenIn(triple.getPredicate()).hasURI(predicate);
   }
 
-  /** Those of a list, or else the node itself. */
+  /** The members of a list, or else the node itself. */
   private List<Node> members(Node head) {
     List<Node> members = new ArrayList<>();
     for (Node cell = head; cell != null && firsts.containsKey(cell); cell = rests.get(cell)) {

@@ -107,7 +107,7 @@ public final class Pending implements Transaction, AutoCloseable {
     reads.add(ReadSet.GRAPH_NAMES);
   }
 
-  /** The same for the graphs of one store. */
+  /** Notes that it has read the names of the graphs of one store. */
   public void readGraphNames(int store) {
     reads.add(ReadSet.graphNamesOf(store));
   }
@@ -125,7 +125,7 @@ public final class Pending implements Transaction, AutoCloseable {
     return !reads.isEmpty();
   }
 
-  /** The same for updates that start by reading the same thing. */
+  /** A number that is equal for updates that start by reading the same thing. */
   public int contentionKey() {
     return reads.iterator().next().hashCode();
   }

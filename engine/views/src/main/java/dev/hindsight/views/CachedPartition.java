@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 final class CachedPartition {
   final List<Term> key;
 
-  /** Those of the query that it was filled for. */
+  /** The parameters of the query that it was filled for. */
   final Term[] parameters;
 
   final Partition partition;

@@ -33,7 +33,7 @@ final class Constants implements Scope {
     this.deadline = deadline;
   }
 
-  /** The same for use after its query has ended. */
+  /** A copy for use after its query has ended. */
   Constants lasting() {
     return new Constants(parameters, Deadline.afterMillis(Long.MAX_VALUE));
   }
@@ -42,7 +42,7 @@ final class Constants implements Scope {
     return requireNonNull(NOW.term(this, NO_COLUMNS, 0));
   }
 
-  /** That of an expression with no variable. */
+  /** The magnitude of an expression with no variable. */
   Magnitude magnitude(Evaluator constant) {
     Term value = constant.term(this, NO_COLUMNS, 0);
     return value == null ? Magnitude.NONE : Magnitude.of(value);

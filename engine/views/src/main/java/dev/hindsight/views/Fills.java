@@ -28,7 +28,7 @@ final class Fills {
   /** Of a query's time, the part that a fill with residual filters may be expected to take. */
   private static final double FILL_SHARE = 0.25;
 
-  /** Nor may it cost the query more than so many of its own runs, in work or in waiting. */
+  /** A fill may not cost a query more than so many of its own runs, in work or in waiting. */
   private static final double FILL_RUNS = 20;
 
   private static final double LEAST_FILL_MICROS = 50_000;
@@ -52,7 +52,7 @@ final class Fills {
   /** The hashes of the keys that a query has come for, and not yet filled. */
   private final Set<Integer> wanted = ConcurrentHashMap.newKeySet();
 
-  /** The same for those whose fill is too much for a query. It is made only if they recur. */
+  /** The hashes of the keys whose fill is too much for a query. It is made only if they recur. */
   private final Set<Integer> tooDear = ConcurrentHashMap.newKeySet();
 
   /** For those whose fill has failed. */

@@ -27,7 +27,7 @@ final class Growth implements AutoCloseable {
     }
   }
 
-  /** The same for what stays in the view. */
+  /** Books what stays in the view, or fails as {@link TooLarge}. */
   void keep(long bytes) {
     borrow(bytes);
     lastingBytes += bytes;

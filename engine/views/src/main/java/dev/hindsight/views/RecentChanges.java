@@ -8,7 +8,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardChange;
+import dev.hindsight.quads.ShardChange;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.util.ArrayList;
 import java.util.List;

@@ -14,12 +14,12 @@ import java.util.stream.Stream;
 final class Rewriting {
   private Rewriting() {}
 
-  /** The same operator over other operands. */
+  /** An algebra's operator over other operands. */
   static Algebra withOperands(Algebra algebra, UnaryOperator<Algebra> change) {
     return rebuilt(algebra, change, UnaryOperator.identity());
   }
 
-  /** The same operator with another first operand. */
+  /** An algebra's operator with another first operand. */
   static Algebra withFirst(Algebra algebra, Algebra first) {
     boolean[] isFirst = {true};
     return withOperands(

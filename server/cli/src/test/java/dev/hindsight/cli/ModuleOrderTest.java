@@ -1,6 +1,7 @@
 package dev.hindsight.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -55,6 +56,15 @@ class ModuleOrderTest {
       used.addAll(matches("<artifactId>hindsight-(\\w+)<", folderOf(module).resolve("pom.xml")));
       used.removeAll(modules.subList(0, modules.indexOf(module) + 1));
       assertEquals(Set.of(), used, module);
+    }
+  }
+
+  @Test
+  void theEngineAndTheCompactTablesKnowNothingOfTheDiskFormat() throws IOException {
+    for (String module : modules()) {
+      if (folderOf(module).startsWith(ROOT.resolve("engine")) || module.equals("compact")) {
+        assertFalse(usedBy(module).contains("storage"), module);
+      }
     }
   }
 

@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,8 +75,18 @@ final class BorrowedSegments implements AutoCloseable {
 
   private final Map<Part, Origin> origins = new ConcurrentHashMap<>();
 
-  BorrowedSegments(Network network, long cacheBytes, Runnable checkCancelled) {
+  private final boolean leavesSilentLenders;
+
+  /** For a reader that a client may wait for, and that begins again after a failure. */
+  static BorrowedSegments leavingSilentLenders(
+      Network network, long cacheBytes, Runnable checkCancelled) {
+    return new BorrowedSegments(network, cacheBytes, true, checkCancelled);
+  }
+
+  private BorrowedSegments(
+      Network network, long cacheBytes, boolean leavesSilentLenders, Runnable checkCancelled) {
     this.network = network;
+    this.leavesSilentLenders = leavesSilentLenders;
     this.checkCancelled = checkCancelled;
     remote = new RemoteSegments(cacheBytes);
   }
@@ -86,6 +97,7 @@ final class BorrowedSegments implements AutoCloseable {
         network,
         Math.max(
             LEAST_CACHE_BYTES + threads * CACHE_BYTES_PER_THREAD, copyBytes / BYTES_PER_CACHED),
+        /* leavesSilentLenders= */ false,
         checkCancelled);
   }
 
@@ -151,7 +163,9 @@ final class BorrowedSegments implements AutoCloseable {
         network,
         shard,
         turn -> {
-          RetryingCalls lender = callsTo(turn.node());
+          LenderWatch watch =
+              leavesSilentLenders ? new LenderWatch(network, turn.node(), shard.nodes()) : null;
+          RetryingCalls lender = callsTo(turn.node(), watch);
           return use.apply(begin(lender, turn.await(lender.call(request))));
         });
   }
@@ -173,13 +187,13 @@ final class BorrowedSegments implements AutoCloseable {
     return parts;
   }
 
-  private RetryingCalls callsTo(String node) {
-    return new RetryingCalls(network, node, Service.SEGMENTS, checkCancelled);
+  private RetryingCalls callsTo(String node, @Nullable LenderWatch watch) {
+    return new RetryingCalls(network, node, Service.SEGMENTS, checkCancelled, watch);
   }
 
   /** Some predicates of a segment that a replica has lent, perhaps to another node. */
   Part open(Origin origin, Predicate<Term> wanted) {
-    return open(origin, callsTo(origin.node), wanted);
+    return open(origin, callsTo(origin.node, null), wanted);
   }
 
   private Part open(Origin origin, RetryingCalls calls, Predicate<Term> wanted) {

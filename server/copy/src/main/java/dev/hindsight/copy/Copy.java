@@ -15,9 +15,9 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Time;
+import dev.hindsight.quads.ShardChange;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.storage.ShardChange;
 import dev.hindsight.writer.protocol.ShardBatch;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -137,7 +137,7 @@ final class Copy {
     return scope;
   }
 
-  /** The same, but while it is widened, the scope that it had. */
+  /** The scope that it answers for. While it is widened, that is the scope that it had. */
   CopyScope served() {
     return served;
   }

@@ -198,7 +198,7 @@ final class CopyMaintenance implements AutoCloseable {
     return building != null && building.copy().scope().equals(scope) && !lastBuildFailed;
   }
 
-  /** The same for a build that the next review may begin. */
+  /** Whether a copy of a scope is being built, or the next review may begin that. */
   boolean willBuild(CopyScope scope, Catalog catalog) {
     return !lastBuildFailed
         && (!wanted || placement.assign(catalog, held.sizes()).scope().equals(scope));

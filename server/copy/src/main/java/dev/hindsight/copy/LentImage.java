@@ -16,7 +16,7 @@ record LentImage(RetryingCalls lender, long loan) implements AutoCloseable {
   /** The first number of a request for a {@link Chunk}. */
   static final int READ = 0;
 
-  /** The same for the message that a loan, which follows, has been read. */
+  /** The first number of the message that a loan, which follows, has been read. */
   static final int RETURN = 3;
 
   /** Encrypting a chunk holds an event loop at both ends. */

@@ -5,7 +5,7 @@ import dev.hindsight.catalog.StorePart;
 import dev.hindsight.core.Time;
 import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.wire.Network;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.hindsight.copy;
 
 import dev.hindsight.compact.CompactStore;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.storage.ShardView;
 import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 

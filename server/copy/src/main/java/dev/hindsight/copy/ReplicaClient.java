@@ -19,7 +19,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** What a copy asks of replicas. Each request goes to a shard's nodes in turn, and blocks. */
@@ -29,8 +28,6 @@ final class ReplicaClient {
   /** Failures that say more than another node's silence. */
   private static final Set<ErrorCode> TELLING =
       EnumSet.of(ErrorCode.VERSION_GONE, ErrorCode.OVERLOADED);
-
-  private static final long MILLIS_BETWEEN_LOOKS = 100;
 
   private static final class Silent extends RuntimeException {
     Silent() {
@@ -42,12 +39,8 @@ final class ReplicaClient {
   record Turn(Network network, String node, boolean isLastResort) {
     /** Waits for the node's reply, unless it falls silent while others are left to ask. */
     byte[] await(CompletableFuture<byte[]> reply) {
-      while (!isLastResort && !reply.isDone()) {
-        checkHeard();
-        Fiber.await(
-            reply
-                .handle((_, _) -> true)
-                .completeOnTimeout(false, MILLIS_BETWEEN_LOOKS, TimeUnit.MILLISECONDS));
+      if (!isLastResort) {
+        RetryingCalls.checkUntilDone(reply, this::checkHeard);
       }
       return Fiber.await(reply);
     }

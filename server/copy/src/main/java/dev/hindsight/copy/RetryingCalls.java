@@ -9,13 +9,40 @@ import dev.hindsight.wire.Service;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Requests to a node that lends something. */
-record RetryingCalls(Network network, String node, Service service, Runnable checkCancelled) {
+/**
+ * Requests to a node that lends something.
+ *
+ * @param watch ends the wait for a silent node, where the caller can turn to another
+ */
+record RetryingCalls(
+    Network network,
+    String node,
+    Service service,
+    Runnable checkCancelled,
+    @Nullable LenderWatch watch) {
   private static final long ANSWER_MILLIS = 10_000;
 
   /** A node that was at work on a request may be overloaded for this long before it is given up. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(40);
+
+  private static final long MILLIS_BETWEEN_LOOKS = 100;
+
+  RetryingCalls(Network network, String node, Service service, Runnable checkCancelled) {
+    this(network, node, service, checkCancelled, null);
+  }
+
+  /** Blocks until a reply is done, or the check throws. */
+  static void checkUntilDone(CompletableFuture<?> reply, Runnable check) {
+    while (!reply.isDone()) {
+      check.run();
+      Fiber.await(
+          reply
+              .handle((_, _) -> true)
+              .completeOnTimeout(false, MILLIS_BETWEEN_LOOKS, TimeUnit.MILLISECONDS));
+    }
+  }
 
   CompletableFuture<byte[]> call(byte[] request) {
     checkCancelled.run();
@@ -36,6 +63,9 @@ record RetryingCalls(Network network, String node, Service service, Runnable che
     long startNanos = Time.nanos();
     long sent = startNanos;
     for (CompletableFuture<byte[]> reply = first; ; reply = call(request)) {
+      if (watch != null) {
+        checkUntilDone(reply, () -> watch.check(startNanos));
+      }
       try {
         return Fiber.await(reply);
       } catch (HindsightException failure) {

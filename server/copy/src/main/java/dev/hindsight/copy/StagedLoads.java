@@ -93,7 +93,7 @@ final class StagedLoads {
     return null;
   }
 
-  /** The same, once it is no longer being staged. */
+  /** Hands over a load as {@link #take} does, once it is no longer being staged. */
   @Nullable Load await(List<ShardBatch> batches, CopyScope scope) {
     Staged found = staged.get(keyOf(batches));
     if (found != null) {

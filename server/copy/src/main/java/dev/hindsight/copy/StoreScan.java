@@ -9,7 +9,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 import dev.hindsight.wire.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads every quad of a store at a snapshot, from the segments that its replicas lend. They do no
- * work for it but send pages, and nothing touches the gateway's disk. Methods block.
+ * work for it but send pages, and nothing touches the gateway's disk. Methods block. They fail if a
+ * replica falls silent, and a new scan then reads from another.
  */
 public final class StoreScan implements AutoCloseable {
   private static final int BATCH = 1024;
@@ -54,7 +55,7 @@ public final class StoreScan implements AutoCloseable {
   /** The check is called often, and throws to stop it. */
   public StoreScan(Network network, Runnable check) {
     this.check = check;
-    borrowed = new BorrowedSegments(network, CACHE_BYTES, check);
+    borrowed = BorrowedSegments.leavingSilentLenders(network, CACHE_BYTES, check);
   }
 
   /** Borrows what has a store's quads, or only those of one graph. */

@@ -18,11 +18,11 @@ import dev.hindsight.ledger.CommitListener;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.raft.LedgerServer;
+import dev.hindsight.quads.ShardView;
+import dev.hindsight.quads.ShardViews;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.replica.HeldSegments;
 import dev.hindsight.replica.ReplicaServer;
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.storage.ShardViews;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
@@ -261,7 +261,7 @@ final class CopyCluster implements AutoCloseable {
     return quads(state.open(-1L), predicate);
   }
 
-  /** Those of a view, which it closes. */
+  /** The quads of a view, which it closes. */
   static Set<Quad> quads(ShardView view, Term predicate) {
     Set<Quad> quads = new HashSet<>();
     try (view) {

@@ -8,7 +8,9 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.query.ServingCopy;
+import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.LocalNetworks;
+import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import dev.hindsight.writer.Write;
 import java.nio.file.Path;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,7 +54,7 @@ class LoadRelayTest {
         network -> {
           network.learnLevel(Release.THIRD_LEVEL);
           return LocalNetworks.filtered(
-              network,
+              patient(network),
               (_, service, request) -> {
                 if (service == Service.SEGMENTS
                     && new Decoder(request).natural() == LoadFiles.LEND) {
@@ -67,6 +70,17 @@ class LoadRelayTest {
     middle = cluster.holder(MIDDLE, scope);
     leaf = cluster.holder(LEAF, scope);
     Stream.of(top, middle, leaf).forEach(holder -> holder.awaitCovered(P, A));
+  }
+
+  /** A call to a node that is cut off fails at once, so a timeout could only tell of a stall. */
+  private static Network patient(Network network) {
+    return new ForwardingNetwork(network) {
+      @Override
+      public CompletableFuture<byte[]> call(
+          String node, Service service, byte[] request, long timeoutMillis) {
+        return network.call(node, service, request, 180_000);
+      }
+    };
   }
 
   @AfterEach

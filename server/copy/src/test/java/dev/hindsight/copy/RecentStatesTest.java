@@ -7,10 +7,10 @@ import dev.hindsight.compact.CompactStore;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

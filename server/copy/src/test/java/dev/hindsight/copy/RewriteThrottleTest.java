@@ -10,9 +10,8 @@ import dev.hindsight.compact.Part;
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.storage.SegmentBuilder;
-import dev.hindsight.storage.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -106,7 +105,7 @@ class RewriteThrottleTest {
             new Quad(name, name, Term.string(Base64.getEncoder().encodeToString(noise)), name));
       }
       for (Path file : builder.finish().files()) {
-        parts.add(new Part(0, QuadSource.open(file), false));
+        parts.add(new Part(0, SegmentBuilder.read(file), false));
       }
       LongAccumulator most = new LongAccumulator(Math::max, 0);
       CopyMemoryPool pool =

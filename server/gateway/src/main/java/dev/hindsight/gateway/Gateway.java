@@ -23,6 +23,7 @@ import dev.hindsight.gateway.call.PastCatalogs;
 import dev.hindsight.gateway.call.RunningCalls;
 import dev.hindsight.gateway.call.ServedCounts;
 import dev.hindsight.gateway.call.SnapshotKeeper;
+import dev.hindsight.gateway.call.StartupRepair;
 import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.forward.HolderService;
@@ -56,7 +57,6 @@ import dev.hindsight.gateway.warmup.SampleExchange;
 import dev.hindsight.gateway.warmup.ViewFiller;
 import dev.hindsight.gateway.warmup.Warmup;
 import dev.hindsight.gateway.warmup.WarmupSettings;
-import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.cache.ResultCache;
@@ -125,7 +125,7 @@ public final class Gateway implements AutoCloseable {
   private final QuerySampler sampler;
   private final Warmup.Host warmupHost;
   private final Router router;
-  private final StrayGraphs strays;
+  private final StartupRepair repair;
   private final Refresher refresher;
   private final @Nullable CertificateWatch certificate;
   private final HttpServer server;
@@ -136,7 +136,8 @@ public final class Gateway implements AutoCloseable {
       LedgerClient ledger,
       List<String> planners,
       List<String> gateways,
-      NodeDirectory nodeDirectory) {
+      NodeDirectory nodeDirectory,
+      StartupRepair.Starter repairs) {
     this.ledger = ledger;
     InetSocketAddress address = checkedAddress(settings);
     certificate = settings.https() == null ? null : new CertificateWatch(settings.https());
@@ -288,8 +289,8 @@ public final class Gateway implements AutoCloseable {
               return all;
             });
     int place = Math.max(0, gateways.indexOf(network.self()));
-    strays = new StrayGraphs(backend, network.loops().next(), chores, place);
-    probes.unreadyWhile(strays::holdsBack);
+    repair = repairs.start(backend, network.loops().next(), chores, place);
+    probes.unreadyWhile(repair::holdsBack);
     probes.unreadyWhile(callers::isNotingRoot);
     sampler =
         new QuerySampler(
@@ -310,7 +311,7 @@ public final class Gateway implements AutoCloseable {
             probes,
             metrics,
             audit,
-            strays,
+            repair,
             news,
             waits,
             new HistoryRoutes(network, gateways, history, workers),
@@ -398,10 +399,11 @@ public final class Gateway implements AutoCloseable {
       LedgerClient ledger,
       List<String> planners,
       List<String> gateways,
-      NodeDirectory nodeDirectory) {
+      NodeDirectory nodeDirectory,
+      StartupRepair.Starter repairs) {
     EngineWarmup.run(network);
 
-    return new Gateway(settings, network, ledger, planners, gateways, nodeDirectory);
+    return new Gateway(settings, network, ledger, planners, gateways, nodeDirectory, repairs);
   }
 
   private static InetSocketAddress checkedAddress(GatewaySettings settings) {
@@ -427,7 +429,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Whether it is still looking for graphs that an earlier release left without a home. */
   public boolean isRepairing() {
-    return strays.holdsBack();
+    return repair.holdsBack();
   }
 
   /**

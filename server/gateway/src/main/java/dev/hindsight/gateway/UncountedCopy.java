@@ -1,9 +1,9 @@
 package dev.hindsight.gateway;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.query.ServingCopy;
 import dev.hindsight.query.plan.Coverage;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.text.index.Searchable;
 import org.jspecify.annotations.Nullable;
 

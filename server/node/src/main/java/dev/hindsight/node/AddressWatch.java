@@ -3,7 +3,6 @@ package dev.hindsight.node;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
@@ -86,7 +85,7 @@ final class AddressWatch implements AutoCloseable {
     if (self.has(Role.REPLICA)) {
       introduce(NodeControl.Request.INTRODUCE);
     }
-    if (self.has(Role.GATEWAY) && network.level() >= Release.SECOND_LEVEL) {
+    if (self.has(Role.GATEWAY)) {
       introduce(NodeControl.Request.INTRODUCE_GATEWAY);
     }
   }

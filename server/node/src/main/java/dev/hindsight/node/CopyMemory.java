@@ -1,11 +1,10 @@
 package dev.hindsight.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.hindsight.copy.CopySettings;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
-import java.lang.management.ManagementFactory;
+import dev.hindsight.storage.SpareMemory;
 import java.util.Set;
 
 /** What a gateway's serving copy may take, unless the operator says. */
@@ -37,8 +36,7 @@ final class CopyMemory {
     if (given != null) {
       return given;
     }
-    long total =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long total = SpareMemory.TOTAL_BYTES;
     String host = self.httpAddress().host();
     long gateways =
         config.nodesWith(Role.GATEWAY).stream()

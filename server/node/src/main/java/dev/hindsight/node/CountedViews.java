@@ -1,7 +1,7 @@
 package dev.hindsight.node;
 
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.storage.ShardViews;
+import dev.hindsight.quads.ShardView;
+import dev.hindsight.quads.ShardViews;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -41,6 +41,8 @@ import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.replica.ShardStatus;
 import dev.hindsight.replica.history.HistoryFill;
 import dev.hindsight.storage.ShardStore;
+import dev.hindsight.upgrade.LegacyFolder;
+import dev.hindsight.upgrade.StrayGraphs;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.NettyNetwork;
@@ -181,7 +183,7 @@ public final class Node {
           startGateway(folder.of(Role.GATEWAY), data.resolve(AUDIT_FILE), network, ledger);
       // Earlier releases rehearsed there, and may have been killed meanwhile.
       Folders.deleteOrWarn(data.resolve("rehearsal"));
-      warmUp(started, venue == Venue.OWN_MACHINE);
+      warmUp(started, network, venue == Venue.OWN_MACHINE);
     }
     Optional<Instant> certificatesEnd =
         config.tls() ? Optional.of(Authority.firstEnd(secrets)) : Optional.empty();
@@ -291,7 +293,8 @@ public final class Node {
                 replicaNodes,
                 config.firstLayout(),
                 layouts -> AddressWatch.beforeColdStart(layouts, self, network),
-                safeguards));
+                safeguards,
+                LegacyFolder::read));
     meet =
         (role, node, address) -> {
           if (!member.isServing()
@@ -369,7 +372,8 @@ public final class Node {
                 ledger,
                 config.namesWith(Role.PLANNER),
                 config.namesWith(Role.GATEWAY),
-                new KnownNodes(config, self.name(), config.relaysOf(self), network, ledger)));
+                new KnownNodes(config, self.name(), config.relaysOf(self), network, ledger),
+                StrayGraphs::new));
     parts.push(gateway::drain);
     // A store that is down does not make a gateway unready here: its own nodes say so.
     waits.add(() -> gatewayWait(ledger.latest()).map(what -> GATEWAY_WAIT + what));
@@ -386,8 +390,12 @@ public final class Node {
     return gateway;
   }
 
-  private void warmUp(Gateway started, boolean ownMachine) {
-    Warmup warmup = keep(started.warmUp(WarmupSettings.usual(ownMachine)));
+  private void warmUp(Gateway started, Network network, boolean ownMachine) {
+    List<String> members = config.namesWith(Role.LEDGER);
+    Warmup warmup =
+        keep(
+            started.warmUp(
+                WarmupSettings.usual(ownMachine, () -> ClusterAge.isStarting(network, members))));
     waits.add(
         () ->
             Stream.ofNullable(

@@ -32,7 +32,7 @@ public final class NodeControl implements Network.Handler {
     INTRODUCE,
     /** Gives its {@link Release}. */
     RELEASE,
-    /** From level 2. As {@link #INTRODUCE}, for a gateway. */
+    /** As {@link #INTRODUCE}, for a gateway. */
     INTRODUCE_GATEWAY;
 
     public byte[] encode() {
@@ -93,6 +93,14 @@ public final class NodeControl implements Network.Handler {
         .string(node.name())
         .string(node.address())
         .toBytes();
+  }
+
+  /** Asks a node which release it runs. */
+  public static CompletableFuture<Release> release(
+      Network network, String node, long timeoutMillis) {
+    return network
+        .call(node, Service.NODE, Request.RELEASE.encode(), timeoutMillis)
+        .thenApply(reply -> Release.decode(new Decoder(reply)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.hindsight.node;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.List;
@@ -36,6 +37,21 @@ public record NodeReport(
   public static final NodeReport UNREACHABLE =
       new NodeReport(NodeState.UNREACHABLE, "", 0, List.of(), 0, Map.of(), 0, 0, 0, 0, 0);
 
+  /** Stands for a node that runs, and refuses this release because they have no level in common. */
+  public static final NodeReport OF_DISTANT_RELEASE =
+      new NodeReport(
+          NodeState.UNREACHABLE,
+          "its release has no level in common with this one",
+          0,
+          List.of(),
+          0,
+          Map.of(),
+          0,
+          0,
+          0,
+          0,
+          0);
+
   /** Whether all its other roles are ready. Only a gateway's wait is listed after a replica's. */
   public boolean awaitsOnlyShards() {
     return waitingFor.startsWith(Node.REPLICA_WAIT) && !waitingFor.contains(Node.GATEWAY_WAIT);
@@ -65,7 +81,14 @@ public record NodeReport(
     return network
         .call(node, Service.NODE, NodeControl.Request.REPORT.encode(), timeoutMillis)
         .thenApply(NodeReport::decode)
-        .exceptionally(_ -> UNREACHABLE);
+        .exceptionally(
+            failure -> sharesNoLevel(network, failure) ? OF_DISTANT_RELEASE : UNREACHABLE);
+  }
+
+  /** Every release since 0.4.0 ends such a refusal with the caller's name and levels. */
+  private static boolean sharesNoLevel(Network network, Throwable failure) {
+    return String.valueOf(failure.getMessage())
+        .endsWith(", and %s has %s".formatted(network.self(), Release.OWN.levels()));
   }
 
   private static NodeReport decode(byte[] bytes) {

@@ -1,6 +1,5 @@
 package dev.hindsight.node;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.copy.CopyScope;
 import dev.hindsight.copy.CopySettings;
@@ -12,7 +11,6 @@ import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.storage.SpareMemory;
 import dev.hindsight.wire.Address;
-import java.lang.management.ManagementFactory;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -60,8 +58,7 @@ final class TableMemory implements StoreTables.Memory {
   }
 
   private long usualBytes(@Nullable Catalog catalog, boolean seesShortage) {
-    long total =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long total = SpareMemory.TOTAL_BYTES;
     if (!config.tls()) {
       return (long) (LOCAL_SHARE * total / Math.max(1, config.nodesWith(Role.REPLICA).size()));
     }

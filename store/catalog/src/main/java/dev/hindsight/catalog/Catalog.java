@@ -22,7 +22,7 @@ public final class Catalog {
   public static final long MAX_CONTENT_BYTES = 40 << 20;
 
   /** With a store's id, the setting that has its last version that forgot predicates. */
-  private static final String NARROWED = "narrowed/";
+  static final String NARROWED = "narrowed/";
 
   private static final String BELOW_LEVEL = "below-level/v1/";
 
@@ -43,35 +43,7 @@ public final class Catalog {
   private final List<Mirror> mirrors;
   private final List<List<LegacyGap>> gaps;
 
-  /** A catalog in the making. */
-  static final class Draft {
-    int level = Release.FIRST_LEVEL;
-    long version;
-    Layout layout = Layout.EMPTY;
-    Longs lastCommits = Longs.ZEROS;
-    GraphHomes homes = GraphHomes.EMPTY;
-    Announcements announced = Announcements.NONE;
-    long unplaced;
-    Summary summary = Summary.EMPTY;
-    Statistics statistics = Statistics.EMPTY;
-    TreePMap<String, String> settings = TreePMap.empty();
-    Timeline timeline = Timeline.NONE;
-    Outages outages = Outages.NONE;
-    @Nullable String origin;
-    StoreTruncations storeTruncations = StoreTruncations.NONE;
-    List<Mirror> mirrors = List.of();
-    List<List<LegacyGap>> gaps = List.of();
-
-    void decodeShards(Decoder in) {
-      version = in.number();
-      layout = Layout.decode(in);
-      for (Shard shard : layout.shards()) {
-        lastCommits = lastCommits.with(shard.id(), in.number());
-      }
-    }
-  }
-
-  Catalog(Draft draft) {
+  Catalog(CatalogDraft draft) {
     level = draft.level;
     version = draft.version;
     layout = draft.layout;
@@ -90,8 +62,14 @@ public final class Catalog {
     gaps = draft.gaps;
   }
 
-  Catalog edited(Consumer<Draft> edit) {
-    Draft draft = new Draft();
+  Catalog edited(Consumer<CatalogDraft> edit) {
+    CatalogDraft draft = draft();
+    edit.accept(draft);
+    return new Catalog(draft);
+  }
+
+  private CatalogDraft draft() {
+    CatalogDraft draft = new CatalogDraft();
     draft.level = level;
     draft.version = version;
     draft.layout = layout;
@@ -108,13 +86,12 @@ public final class Catalog {
     draft.storeTruncations = storeTruncations;
     draft.mirrors = mirrors;
     draft.gaps = gaps;
-    edit.accept(draft);
-    return new Catalog(draft);
+    return draft;
   }
 
   /** Version 0: a cluster with no data. */
   public static Catalog of(Layout layout) {
-    return new Catalog(new Draft()).relaid(layout);
+    return new Catalog(new CatalogDraft()).relaid(layout);
   }
 
   public long version() {
@@ -179,7 +156,7 @@ public final class Catalog {
     return unplaced;
   }
 
-  /** The same object until a graph is listed, or a prefix claimed or given up. */
+  /** It stays the same object until a graph is listed, or a prefix claimed or given up. */
   public GraphHomes homes() {
     return homes;
   }
@@ -282,7 +259,7 @@ public final class Catalog {
     return contentBytes(homes, summary, statistics);
   }
 
-  private static long contentBytes(GraphHomes homes, Summary summary, Statistics statistics) {
+  static long contentBytes(GraphHomes homes, Summary summary, Statistics statistics) {
     return homes.bytes() + summary.bytes() + statistics.bytes();
   }
 
@@ -329,7 +306,7 @@ public final class Catalog {
     return summary.agreesWith(other.summary, predicate);
   }
 
-  /** The same object until a setting changes. */
+  /** It stays the same object until a setting changes. */
   public Map<String, String> settings() {
     return settings;
   }
@@ -347,7 +324,9 @@ public final class Catalog {
     return origin;
   }
 
-  /** Those that were noted. The layout has no trace of one whose stores are on the same nodes. */
+  /**
+   * The mirrors that were noted. The layout has no trace of one whose stores are on the same nodes.
+   */
   public List<Mirror> mirrors() {
     return mirrors;
   }
@@ -379,7 +358,7 @@ public final class Catalog {
   /** The next version. A change that contradicts this catalog is thrown. */
   public Catalog apply(Change change) {
     return switch (change) {
-      case CommitRecord record -> edited(draft -> write(record, draft));
+      case CommitRecord record -> edited(draft -> draft.write(record, this));
       case Change.RaiseLevel(int least) -> raisedTo(least);
       case LayoutChange step ->
           relaid(
@@ -436,15 +415,7 @@ public final class Catalog {
 
   /** This version with these settings and no others. */
   public Catalog withOnly(List<Change.Setting> others) {
-    return edited(draft -> draft.settings = mapOf(others));
-  }
-
-  private static TreePMap<String, String> mapOf(List<Change.Setting> settings) {
-    TreePMap<String, String> map = TreePMap.empty();
-    for (Change.Setting setting : settings) {
-      map = map.plus(setting.key(), setting.value());
-    }
-    return map;
+    return edited(draft -> draft.settings = CatalogDraft.mapOf(others));
   }
 
   /** Skips to a later version, in which the given shards have the given last commits. */
@@ -455,47 +426,6 @@ public final class Catalog {
           lastCommitByShard.forEach(
               (shard, last) -> draft.lastCommits = draft.lastCommits.with(shard, last));
         });
-  }
-
-  private void write(CommitRecord record, Draft next) {
-    next.version++;
-    for (int shard : record.shards()) {
-      next.lastCommits = next.lastCommits.with(shard, next.version);
-    }
-    next.homes = homes.after(record, graphsOf(record), layout);
-    for (StoreOperation operation : record.operations()) {
-      if (operation instanceof StoreOperation.Empty(int store)) {
-        next.storeTruncations = next.storeTruncations.emptied(store, next.version);
-      } else if (operation instanceof StoreOperation.Tidy(int store)) {
-        next.storeTruncations =
-            next.storeTruncations.tidied(store).releasing(homes, next.homes, next.version);
-      } else if (operation instanceof StoreOperation.Forget(int store, List<Term> predicates)) {
-        next.summary = next.summary.without(store, predicates);
-        next.statistics = next.statistics.without(store, predicates);
-        next.settings = next.settings.plus(NARROWED + store, Long.toString(next.version));
-      } else if (operation instanceof StoreOperation.Announce more) {
-        next.announced = next.announced.with(more);
-      } else if (operation instanceof StoreOperation.Adopt(int store, long load, _)) {
-        next.announced = next.announced.without(store, load);
-      } else if (operation instanceof Standby.Step step) {
-        next.settings = settings.plus(Standby.SETTING, Standby.text(step.to()));
-        if (step.endsKeys() && level() >= Release.THIRD_LEVEL) {
-          next.settings = next.settings.plus(Standby.KEYS_ENDED, Long.toString(next.version));
-        }
-      }
-    }
-    for (CommitRecord.Effect effect : record.effects()) {
-      next.summary =
-          next.summary.widened(
-              effect.store(), effect.predicate(), effect.subjects(), effect.objects());
-      next.statistics = next.statistics.after(effect);
-    }
-    next.announced =
-        next.announced.within(
-            MAX_CONTENT_BYTES - contentBytes(next.homes, next.summary, next.statistics));
-    if (origin == null && record.carried().length > 0) {
-      next.origin = record.id().toString();
-    }
   }
 
   private Catalog relaid(long newVersion, Layout next, Moves moves) {
@@ -528,43 +458,10 @@ public final class Catalog {
 
   /** Equal catalogs give equal bytes. */
   public void encode(Encoder out) {
-    layout.encode(out.number(level).number(version));
-    layout.shards().forEach(shard -> out.number(lastCommits.get(shard.id())));
-    homes.encode(out);
-    out.list(
-        settings.entrySet(),
-        (_, setting) -> out.string(setting.getKey()).string(setting.getValue()));
-    summary.encode(out);
-    statistics.encode(out);
-    timeline.encode(out).number(outages.waived()).number(outages.fenced());
-    storeTruncations
-        .encode(out.string(origin == null ? "" : origin))
-        .list(mirrors, (_, mirror) -> mirror.encode(out));
-    out.list(gaps, (_, ofShard) -> out.list(ofShard, (_, gap) -> gap.encode(out)));
-    if (level >= Release.SECOND_LEVEL) {
-      announced.encode(out);
-    }
+    draft().encode(out);
   }
 
   public static Catalog decode(Decoder in) {
-    Draft draft = new Draft();
-    draft.level = in.natural();
-    Release.OWN.requireKnownLevel("this node", draft.level);
-    draft.decodeShards(in);
-    draft.homes = GraphHomes.decode(in, draft.layout.stores().size());
-    draft.settings = mapOf(in.list(_ -> new Change.Setting(in.string(), in.string())));
-    draft.summary = Summary.decode(in);
-    draft.statistics = Statistics.decode(in);
-    draft.timeline = Timeline.decode(in);
-    draft.outages = new Outages(in.number(), in.number());
-    String first = in.string();
-    draft.origin = first.isEmpty() ? null : first;
-    draft.storeTruncations = StoreTruncations.decode(in);
-    draft.mirrors = in.list(Mirror::decode);
-    draft.gaps = in.list(_ -> in.list(LegacyGap::decode));
-    if (draft.level >= Release.SECOND_LEVEL) {
-      draft.announced = Announcements.decode(in);
-    }
-    return new Catalog(draft);
+    return new Catalog(CatalogDraft.decode(in));
   }
 }

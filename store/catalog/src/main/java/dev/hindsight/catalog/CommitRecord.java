@@ -92,7 +92,7 @@ public record CommitRecord(
       return predicate.equals(UNLISTED);
     }
 
-    /** The same with a digest of its predicate. */
+    /** This effect with a digest of its predicate. */
     public Effect under(Term name) {
       return new Effect(store, name, subjects, objects, tripleChange, loaded, keys);
     }

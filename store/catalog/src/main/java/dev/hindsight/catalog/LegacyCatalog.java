@@ -78,7 +78,7 @@ public final class LegacyCatalog {
   }
 
   public static Catalog decode(Decoder in) {
-    Catalog.Draft draft = new Catalog.Draft();
+    CatalogDraft draft = new CatalogDraft();
     draft.decodeShards(in);
     List<GraphHome> entries =
         in.list(_ -> new GraphHome(in.term(), in.below(draft.layout.stores().size())));
@@ -125,7 +125,7 @@ public final class LegacyCatalog {
   }
 
   /** Removes the settings under a prefix, and gives them by the rest of their keys. */
-  private static Map<String, String> take(Catalog.Draft draft, String prefix) {
+  private static Map<String, String> take(CatalogDraft draft, String prefix) {
     Map<String, String> taken = new TreeMap<>();
     draft.settings.forEach(
         (key, value) -> {

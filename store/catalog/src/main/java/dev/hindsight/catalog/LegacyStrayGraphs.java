@@ -81,7 +81,7 @@ public final class LegacyStrayGraphs {
     return catalog.hasSettingsUnder(PUT_OFF) ? maskOf(catalog, _ -> true) : 0;
   }
 
-  /** Those of them in which a stray may have a name. */
+  /** The mask of the stores whose repair was put off, and in which a stray may have a name. */
   public static long mayHold(Catalog catalog, Term graph) {
     if (!catalog.hasSettingsUnder(PUT_OFF) || GraphHomes.isOwn(graph) || catalog.home(graph) > 0) {
       return 0;

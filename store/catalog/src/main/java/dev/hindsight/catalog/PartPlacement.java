@@ -43,7 +43,7 @@ public record PartPlacement(StorePart part, List<String> serving, List<String> b
     return catalog.hasSettingsUnder(PREFIX);
   }
 
-  /** Those of all stores. */
+  /** The placements of all stores. */
   public static List<PartPlacement> allIn(Catalog catalog) {
     return anyIn(catalog)
         ? catalog.layout().stores().stream()
@@ -52,7 +52,7 @@ public record PartPlacement(StorePart part, List<String> serving, List<String> b
         : List.of();
   }
 
-  /** Those of a store that fit its shards. While the store is cut anew, some overlap. */
+  /** The placements of a store that fit its shards. While the store is cut anew, some overlap. */
   public static List<PartPlacement> of(Catalog catalog, int store) {
     return catalog
         .settings()
@@ -63,7 +63,7 @@ public record PartPlacement(StorePart part, List<String> serving, List<String> b
         .toList();
   }
 
-  /** Those of a store that gateways use. Of two that overlap, that is the first. */
+  /** The placements of a store that gateways use. Of two that overlap, that is the first. */
   public static List<PartPlacement> inService(Catalog catalog, int store) {
     List<PartPlacement> used = new ArrayList<>();
     for (PartPlacement each : of(catalog, store)) {

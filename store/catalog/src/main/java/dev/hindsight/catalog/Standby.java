@@ -37,7 +37,10 @@ public record Standby(boolean following, long era, long version, long keysThroug
   /** The state of one that has handed over its last writes, and answers no more. */
   public static final Standby HANDED_OVER = new Standby(true, -2, NOTHING, NOTHING, 0);
 
-  /** The same for one that may answer for some seconds, in which its standby takes no writes. */
+  /**
+   * The state of one that has handed over, and may answer for some seconds, in which its standby
+   * takes no writes.
+   */
   public static final Standby LEASED = new Standby(true, -3, NOTHING, NOTHING, 0);
 
   public static final String RETIREMENT =
@@ -96,7 +99,10 @@ public record Standby(boolean following, long era, long version, long keysThroug
     return following && era < 0;
   }
 
-  /** The same for a cluster. Every query asks, so nothing is parsed. */
+  /**
+   * Whether another cluster takes the place of the one with this catalog. Every query asks, so
+   * nothing is parsed.
+   */
   public static boolean isRetired(Catalog catalog) {
     return catalog.settings().getOrDefault(SETTING, "").startsWith("following -");
   }
@@ -111,7 +117,10 @@ public record Standby(boolean following, long era, long version, long keysThroug
     return following && version == NOTHING && era > 0;
   }
 
-  /** The same for a cluster. Every query asks, so this is quick for one that does not. */
+  /**
+   * Whether a cluster has given up its data, and waits for a whole version. Every query asks, so
+   * this is quick for one that does not.
+   */
   public static boolean awaitsRefill(Catalog catalog) {
     String text = catalog.settings().getOrDefault(SETTING, "");
     return text.contains(" " + NOTHING + " ") && requireNonNull(parse(text)).awaitsRefill();

@@ -9,7 +9,7 @@ import dev.hindsight.compact.terms.TermIds;
 import dev.hindsight.compact.terms.TermMerge;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;

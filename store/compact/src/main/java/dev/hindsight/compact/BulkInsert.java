@@ -11,7 +11,7 @@ import dev.hindsight.compact.table.Table;
 import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.terms.TermMerge;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -8,7 +8,7 @@ import dev.hindsight.compact.table.Tables;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardChange;
+import dev.hindsight.quads.ShardChange;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the quads of a commit into changes of the tables. */

@@ -18,8 +18,8 @@ import dev.hindsight.compact.terms.TermMerge;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -70,7 +70,7 @@ public final class CompactStore implements AutoCloseable {
   }
 
   /**
-   * The same, within some room.
+   * Merges parts into a store at version 0, within some room.
    *
    * @param mixes whether it may spell terms in a way that needs level 2 to be read
    */
@@ -220,7 +220,10 @@ public final class CompactStore implements AutoCloseable {
     maintain(() -> true);
   }
 
-  /** The same. It asks before each fold, and stops at a no. */
+  /**
+   * Folds older changes into their chunks, and frees memory. It asks before each fold, and stops at
+   * a no.
+   */
   public void maintain(BooleanSupplier hasRoom) {
     compactor.foldSome(hasRoom);
   }
@@ -235,7 +238,7 @@ public final class CompactStore implements AutoCloseable {
     settle(version, () -> true);
   }
 
-  /** The same. It asks before each fold, and stops at a no. */
+  /** Folds everything up to an applied version. It asks before each fold, and stops at a no. */
   public void settle(long version, BooleanSupplier hasRoom) {
     compactor.foldAll(version, hasRoom);
   }

@@ -6,7 +6,7 @@ import dev.hindsight.compact.table.Visibility;
 import dev.hindsight.compact.terms.Dictionary;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.TermSpelling;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.text.index.IndexScope;
 import dev.hindsight.text.index.IndexSnapshot;
 import dev.hindsight.text.index.Searchable;

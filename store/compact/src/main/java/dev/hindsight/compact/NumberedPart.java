@@ -1,7 +1,7 @@
 package dev.hindsight.compact;
 
 import dev.hindsight.compact.terms.TermIds;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 import java.util.BitSet;
 
 /**

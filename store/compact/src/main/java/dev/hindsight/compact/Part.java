@@ -1,6 +1,6 @@
 package dev.hindsight.compact;
 
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 
 /**
  * Quads of one store, for a build or a load. The caller closes them.

@@ -9,7 +9,7 @@ import dev.hindsight.compact.table.Sources;
 import dev.hindsight.compact.table.Table;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

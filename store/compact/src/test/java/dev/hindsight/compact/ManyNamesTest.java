@@ -1,14 +1,14 @@
 package dev.hindsight.compact;
 
-import static dev.hindsight.storage.ShardView.ANY;
+import static dev.hindsight.quads.ShardView.ANY;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;

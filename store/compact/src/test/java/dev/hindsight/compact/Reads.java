@@ -3,7 +3,7 @@ package dev.hindsight.compact;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,6 @@
 package dev.hindsight.compact;
 
 import dev.hindsight.core.Quad;
-import dev.hindsight.storage.QuadSource;
 import dev.hindsight.storage.SegmentBuilder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +21,7 @@ final class Segments implements AutoCloseable {
     try (SegmentBuilder builder = new SegmentBuilder(folder, 64 << 20)) {
       quads.forEach(builder::add);
       for (Path file : builder.finish().files()) {
-        parts.add(new Part(store, QuadSource.open(file), subtracted));
+        parts.add(new Part(store, SegmentBuilder.read(file), subtracted));
       }
     }
     return this;

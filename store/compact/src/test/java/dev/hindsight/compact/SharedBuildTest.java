@@ -9,7 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -21,7 +21,10 @@ public interface LedgerClient extends AutoCloseable {
    */
   CompletableFuture<Catalog> snapshot();
 
-  /** The same, but it fails at once while this node {@link #isBehind}, and soon if cut off. */
+  /**
+   * Takes a {@link #snapshot}, but fails at once while this node {@link #isBehind}, and soon if cut
+   * off.
+   */
   default CompletableFuture<Catalog> snapshotUnlessBehind() {
     return snapshot();
   }
@@ -133,7 +136,10 @@ public interface LedgerClient extends AutoCloseable {
     return new Amendment(this, change).run();
   }
 
-  /** The same without those waits, for a caller who has other duties meanwhile. */
+  /**
+   * Like {@link #amend}, without waiting for stores or keepers, for a caller who has other duties
+   * meanwhile.
+   */
   default CompletableFuture<Long> amendAtOnce(Change change) {
     return new Amendment(this, change).runOnce();
   }

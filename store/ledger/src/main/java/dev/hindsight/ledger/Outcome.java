@@ -73,8 +73,8 @@ public sealed interface Outcome {
     /** The new keepers are being sent the log, or the store's last change is still under way. */
     KEEPERS_CHANGING,
     /**
-     * From level 2, for a writer's commands: as {@link #UNAVAILABLE}, but no call to the nodes that
-     * it needs has failed yet. They may only be busy.
+     * For a writer's commands: as {@link #UNAVAILABLE}, but no call to the nodes that it needs has
+     * failed yet. They may only be busy.
      */
     LATE,
     /**

@@ -1,6 +1,6 @@
 package dev.hindsight.replica;
 
-import dev.hindsight.storage.ShardViews;
+import dev.hindsight.quads.ShardViews;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.writer.protocol.SegmentFile;
 import java.nio.file.Path;

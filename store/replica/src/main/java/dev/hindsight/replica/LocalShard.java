@@ -6,6 +6,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.quads.ShardChange;
 import dev.hindsight.replica.folder.Blocking;
 import dev.hindsight.replica.folder.Commit;
 import dev.hindsight.replica.folder.Loans;
@@ -16,7 +17,6 @@ import dev.hindsight.replica.folder.StagedSegments;
 import dev.hindsight.replica.folder.StagingLog;
 import dev.hindsight.replica.history.RetainedHistory;
 import dev.hindsight.storage.DiskReserve;
-import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Fiber;
@@ -128,7 +128,7 @@ public final class LocalShard implements ShardDisk, AutoCloseable {
     return data.view(version);
   }
 
-  /** The same without blocking. */
+  /** Opens a view of a version without blocking. */
   CompletableFuture<StoredView> open(long version) {
     StoredView atHand = data.viewAtHand(version);
     return atHand != null

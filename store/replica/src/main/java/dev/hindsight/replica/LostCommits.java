@@ -28,7 +28,10 @@ public record LostCommits(Shard shard, Timeline timeline, List<Link> own) {
   /** Each costs a call to every voter. */
   private static final int MOST_SAMPLES = 4;
 
-  /** Such commits may have been acknowledged, so their store stops until it is salvaged. */
+  /**
+   * Commits that the ledger has lost may have been acknowledged, so their store stops until it is
+   * salvaged.
+   */
   static CompletableFuture<?> fence(LedgerClient ledger, Shard shard) {
     return ledger
         .submit(new Command.Fence(shard.store(), Position.NONE, false))

@@ -4,7 +4,7 @@ import dev.hindsight.catalog.Digests;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

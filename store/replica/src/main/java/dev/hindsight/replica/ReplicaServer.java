@@ -20,7 +20,6 @@ import dev.hindsight.replica.folder.ShardFolders;
 import dev.hindsight.replica.history.ChangeFiles;
 import dev.hindsight.replica.history.ChangeLog;
 import dev.hindsight.replica.history.HistoryListing;
-import dev.hindsight.replica.history.RetainedHistory;
 import dev.hindsight.replica.history.RollbackCheckpoints;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.LoopClock;
@@ -333,11 +332,6 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
                           }));
       case ReplicaRequest.ReadRemains read ->
           Blocking.call(ASIDE, () -> RecoverableFiles.read(folders, read));
-      case ReplicaRequest.ListChangeFiles(long history, long through) -> {
-        requireWholeIfSplit(shard);
-        yield afterSealing(
-            shard, through, () -> ChangeFiles.encode(ChangeFiles.list(changesOf(shard, history))));
-      }
       case ReplicaRequest.ListHistory(long history, long through) ->
           afterSealing(
               shard, through, () -> HistoryListing.of(lentFolder(shard), history).encode());
@@ -379,15 +373,6 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
       if (findLife(shard) == null) {
         folders.setAsideIfForeign(shard, keeper.ledgersFirstEra());
       }
-    }
-  }
-
-  /** The listing of level 1 cannot say that it is partial. */
-  private void requireWholeIfSplit(int shard) {
-    HostedShard hosted = hosting.get(shard);
-    HostedShard.Life life = hosted != null && hosted.isRetired() ? hosted.life() : null;
-    if (life != null && life.disk().past().backfill.awaitsLender()) {
-      throw RetainedHistory.partial();
     }
   }
 

@@ -34,8 +34,8 @@ interface ShardDisk {
   CompletableFuture<Void> sync();
 
   /**
-   * The same for a replica that has caught up. One that began empty first takes over the files of
-   * running loads from the peers.
+   * Like {@link #sync}, for a replica that has caught up. One that began empty first takes over the
+   * files of running loads from the peers.
    */
   CompletableFuture<Void> syncCaughtUp(List<String> peers);
 

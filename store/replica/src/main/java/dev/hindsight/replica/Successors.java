@@ -3,7 +3,6 @@ package dev.hindsight.replica;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Decoder;
-import dev.hindsight.core.Release;
 import dev.hindsight.replica.folder.PeerFiles;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -24,11 +23,10 @@ public record Successors(Network network, Catalog catalog) {
     return majoritiesSay(shard, new ReplicaRequest.Probe(), this::hasAllOfThisHistory);
   }
 
-  /** The same, and they have all the history in this node's folder. They fetch what they lack. */
+  /**
+   * Whether those majorities also have all the history in this folder. They fetch what they lack.
+   */
   boolean takeOver(Shard shard) {
-    if (catalog.level() < Release.SECOND_LEVEL) {
-      return hold(shard);
-    }
     return majoritiesSay(
         shard,
         new ReplicaRequest.OfferHistory(
@@ -41,16 +39,14 @@ public record Successors(Network network, Catalog catalog) {
    * along. If it does not say, every shard needs a voter that awaits no history from anybody.
    */
   public boolean canSpare(String node) {
-    if (catalog.level() >= Release.SECOND_LEVEL) {
-      byte[] request = new ReplicaRequest.HandOver().encode(0);
-      byte[] reply =
-          Fiber.await(
-              network
-                  .call(node, Service.REPLICA, request, HAND_OVER_MILLIS)
-                  .exceptionally(_ -> new byte[0]));
-      if (reply.length > 0) {
-        return new Decoder(reply).bool();
-      }
+    byte[] request = new ReplicaRequest.HandOver().encode(0);
+    byte[] reply =
+        Fiber.await(
+            network
+                .call(node, Service.REPLICA, request, HAND_OVER_MILLIS)
+                .exceptionally(_ -> new byte[0]));
+    if (reply.length > 0) {
+      return new Decoder(reply).bool();
     }
     return catalog.layout().shards().stream()
         .filter(shard -> !shard.retired())

@@ -43,7 +43,7 @@ class FreshHalvesTest {
     CompletableFuture<Boolean> asked = new CompletableFuture<>();
     cluster.unreachable =
         (shard, request) -> {
-          if (shard != dropped || !(request instanceof ReplicaRequest.Probe)) {
+          if (shard != dropped || !(request instanceof ReplicaRequest.OfferHistory)) {
             return false;
           }
           asked.complete(true);

@@ -85,10 +85,7 @@ class HistoryHandoverTest {
   /** Nobody can list the history of the store's first shard, as if that took long. */
   private void holdHistoryBack() {
     cluster.unreachable =
-        (shard, request) ->
-            shard == WHOLE
-                && (request instanceof ReplicaRequest.ListHistory
-                    || request instanceof ReplicaRequest.ListChangeFiles);
+        (shard, request) -> shard == WHOLE && request instanceof ReplicaRequest.ListHistory;
   }
 
   private void releaseHistory() {

@@ -149,7 +149,7 @@ class LateNodesTest {
     awaitFence();
   }
 
-  /** Or the return of z would begin a cold start amid the salvage. */
+  /** Without this step, the return of z would begin a cold start amid the salvage. */
   private void putBackAndPassTheLostEra() throws IOException {
     long lostEra = cluster.catalog().timeline().era();
     putBackAllBut();

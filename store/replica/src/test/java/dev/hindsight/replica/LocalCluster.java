@@ -16,7 +16,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.LocalNetworks;

@@ -174,7 +174,7 @@ public final class SimulatedNode implements Replicas {
     return disk;
   }
 
-  /** Those of a node that has never run, until its keeper has read its own. */
+  /** The metadata of a node that has never run, until its keeper has read its own. */
   public KeeperMetadata metadata() {
     return requireNonNullElse(keeper.metadata(), KeeperMetadata.NONE);
   }

@@ -245,7 +245,7 @@ public final class Simulator {
   /** The one that all processes know. */
   int level = Release.OWN.highestLevel();
 
-  /** That of the members that start from now on. */
+  /** The lease of the members that start from now on. */
   long leaseMillis;
 
   /** Whether each gateway that starts from now on is a relay for the others. */

@@ -89,7 +89,10 @@ final class Column {
     return new Prefetch(file, entryOf(from), entryOf(to - 1) + 2L * Long.BYTES);
   }
 
-  /** The same for their blocks, and what lies between those. It may block. */
+  /**
+   * A prefetch of the blocks of the numbers from one index on and below another, and what lies
+   * between those. It may block.
+   */
   Prefetch prefetchBlocks(int from, int to) {
     return new Prefetch(file, positionOf(from), positionOf(to - 1) + MOST_BLOCK_BYTES);
   }

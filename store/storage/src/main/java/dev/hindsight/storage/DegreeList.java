@@ -64,7 +64,7 @@ public final class DegreeList {
     return namespaces.size() > MAX_NAMESPACES ? null : namespaces;
   }
 
-  /** The same numbers and namespaces without any term, in a few dozen bytes. */
+  /** This list's numbers and namespaces without any term, in a few dozen bytes. */
   DegreeList brief() {
     return new DegreeList(distinct, sumOfSquares, List.of(), List.of(), Set.copyOf(namespaces));
   }

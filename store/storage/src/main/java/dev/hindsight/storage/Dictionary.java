@@ -3,6 +3,8 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
+import dev.hindsight.quads.ShardView;
+import dev.hindsight.quads.TermScan;
 import dev.hindsight.storage.Tables.Ints;
 import java.io.IOException;
 import java.util.Arrays;

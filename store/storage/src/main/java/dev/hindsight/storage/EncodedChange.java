@@ -3,6 +3,7 @@ package dev.hindsight.storage;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
+import dev.hindsight.quads.ShardChange;
 import java.util.Arrays;
 import java.util.function.Consumer;
 

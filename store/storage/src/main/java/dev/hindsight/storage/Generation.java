@@ -64,7 +64,8 @@ final class Generation {
   }
 
   /**
-   * The same on other sealed layers, as far as the delta has come. The caller is its one holder.
+   * This generation on other sealed layers, as far as the delta has come. The caller is its one
+   * holder.
    */
   Generation restacked(Stack other) {
     return new Generation(sealedVersion, other, delta, published);

@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.quads.ShardChange;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Semaphore;

@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import dev.hindsight.quads.ShardChange;
 
 /**
  * An unchanging set of inserted quads, deleted quads and cleared graphs. A layer numbers its own

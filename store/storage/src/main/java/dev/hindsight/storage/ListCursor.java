@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;

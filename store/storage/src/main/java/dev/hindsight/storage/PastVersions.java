@@ -169,7 +169,8 @@ final class PastVersions {
   }
 
   /**
-   * The same, from the disk if need be. It blocks.
+   * The generation of a version, which the caller must release, from the disk if need be. It
+   * blocks.
    *
    * @param known a numbering that the caller holds, whose links may save work
    */

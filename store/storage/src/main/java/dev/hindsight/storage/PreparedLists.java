@@ -1,8 +1,9 @@
 package dev.hindsight.storage;
 
-import static dev.hindsight.storage.ShardView.ANY;
-import static dev.hindsight.storage.ShardView.Cursor.PREPARED;
+import static dev.hindsight.quads.ShardView.ANY;
+import static dev.hindsight.quads.ShardView.Cursor.PREPARED;
 
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.quads.ShardChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.quads.ShardChange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -50,7 +51,9 @@ final class ReadableVersions {
     }
   }
 
-  /** The same, from the disk if need be. */
+  /**
+   * The generation that covers a version, which the caller must release, from the disk if need be.
+   */
   Generation hold(long version) {
     Generation atHand = tryHold(version);
     if (atHand != null) {

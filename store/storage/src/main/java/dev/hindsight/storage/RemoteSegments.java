@@ -8,8 +8,10 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.NativeMemory;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.QuadSource;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.lang.foreign.Arena;
@@ -49,7 +51,7 @@ public final class RemoteSegments implements AutoCloseable {
    */
   private static final long MOST_WHOLE_BYTES = 2 << 20;
 
-  /** Such segments may fill one of so many parts of the cache. */
+  /** Segments that are fetched whole may fill one of so many parts of the cache. */
   private static final int CACHED_PER_WHOLE_BYTE = 8;
 
   /** Asks for some bytes of one lent segment; see {@link LentSegments#read}. */

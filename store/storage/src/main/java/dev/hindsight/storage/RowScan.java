@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.quads.QuadSource;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Time;
+import dev.hindsight.quads.ShardChange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -96,7 +97,10 @@ final class Segment implements Layer {
     return open(path, negated, true);
   }
 
-  /** The same for a load's segment. It leaves spare memory to the merge that will replace it. */
+  /**
+   * Like {@link #open}, for a load's segment. It leaves spare memory to the merge that will replace
+   * it.
+   */
   static Segment openLoaded(Path path, boolean negated) throws IOException {
     return open(path, negated, false);
   }
@@ -112,7 +116,7 @@ final class Segment implements Layer {
     return open(path, negated, checksum, SegmentMemory.openPaged(path, checksum));
   }
 
-  /** The same for a file that is only copied out, piece by piece. */
+  /** Checks a file that is only copied out, piece by piece. */
   static Segment openToPassOn(Path path, boolean negated) throws IOException {
     int checksum = StoredFile.check(path, MARKER);
     return open(path, negated, checksum, SegmentMemory.openToPassOn(path, checksum));

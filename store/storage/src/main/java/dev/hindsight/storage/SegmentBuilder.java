@@ -3,6 +3,7 @@ package dev.hindsight.storage;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
+import dev.hindsight.quads.QuadSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -35,6 +36,12 @@ public final class SegmentBuilder implements AutoCloseable {
   public SegmentBuilder(Path directory, long memoryBytes) {
     this.directory = directory;
     this.memoryBytes = memoryBytes;
+  }
+
+  /** Opens a file that one has built, and checks it in full. It must have no deletions. */
+  public static QuadSource read(Path file) throws IOException {
+    Segment segment = Segment.openLoaded(file, false);
+    return SegmentSource.whole(segment.body, segment::release);
   }
 
   /** Copies a quad of encoded terms. When memory is full, this call writes a segment. */

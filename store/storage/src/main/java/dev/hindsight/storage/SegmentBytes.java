@@ -16,7 +16,9 @@ sealed interface SegmentBytes permits CopiedFile, PagedFile {
 
   void copy(long at, byte[] into, int offset, int length);
 
-  /** The same, quicker for a few bytes. It may copy up to {@link Slice#SLACK} more. */
+  /**
+   * Like {@link #copy}, but quicker for a few bytes. It may copy up to {@link Slice#SLACK} more.
+   */
   default void copyWords(long at, byte[] into, int offset, int length) {
     copy(at, into, offset, length);
   }

@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.core.NativeMemory;
 import dev.hindsight.core.RandomFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -90,7 +91,10 @@ final class SegmentMemory {
     return openPaged(path, checksum, PAGES);
   }
 
-  /** The same through a small cache of its own, since a gateway has no budget for pages. */
+  /**
+   * Opens a file that no query reads through a small cache of its own, since a gateway has no
+   * budget for pages.
+   */
   static SegmentBytes openToPassOn(Path path, int checksum) throws IOException {
     return openPaged(path, checksum, PASSING_PAGES);
   }

@@ -1,5 +1,7 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.quads.QuadSource;
+import dev.hindsight.quads.TermScan;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
+import dev.hindsight.quads.ShardChange;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,7 +60,8 @@ public final class ShardStore implements AutoCloseable {
   }
 
   /**
-   * The same, but nothing is merged before {@link #keepSubjects}, which would make that needless.
+   * Opens one of several stores. Nothing is merged before {@link #keepSubjects}, which would make
+   * that needless.
    */
   public static ShardStore openToRewrite(Path directory, Supplier<List<Path>> onDisk) {
     ShardStore store =
@@ -73,7 +75,10 @@ public final class ShardStore implements AutoCloseable {
     SegmentMemory.leaveSpareMemory();
   }
 
-  /** The same within half of their budget, for stores that a serving copy spares most reads. */
+  /**
+   * Keeps this process's stores within half of their budget, for when a serving copy spares them
+   * most reads.
+   */
   public static void stayCold() {
     SegmentMemory.stayCold();
   }
@@ -245,7 +250,7 @@ public final class ShardStore implements AutoCloseable {
     return timeline.hold(version).view(version);
   }
 
-  /** The same, or null if that would block. */
+  /** A {@link #view} of a version, or null if opening it would block. */
   public @Nullable StoredView viewAtHand(long version) {
     maintenance.checkInService();
     Generation generation = timeline.tryHold(version);

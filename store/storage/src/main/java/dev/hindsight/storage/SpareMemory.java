@@ -10,6 +10,10 @@ import java.util.OptionalLong;
 
 /** Asks Linux whether the machine has memory that nobody needs. */
 public final class SpareMemory {
+  /** The machine's memory, or its container's limit. Asking reads several files each time. */
+  public static final long TOTAL_BYTES =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+
   private static final Path SOURCE = Path.of("/proc/meminfo");
 
   /** A copy is never given back, and the next loads' tables grow with shards, not with machines. */
@@ -22,7 +26,7 @@ public final class SpareMemory {
     if (!Files.isReadable(SOURCE)) {
       return false;
     }
-    return has(bytes, Files.readAllLines(SOURCE), allowedBytes());
+    return has(bytes, Files.readAllLines(SOURCE), TOTAL_BYTES);
   }
 
   /**
@@ -31,16 +35,12 @@ public final class SpareMemory {
   public static OptionalLong availableBytes() {
     try {
       List<String> figures = Files.readAllLines(SOURCE);
-      return allowedBytes() >= figure(figures, "MemTotal:")
+      return TOTAL_BYTES >= figure(figures, "MemTotal:")
           ? OptionalLong.of(figure(figures, "MemAvailable:"))
           : OptionalLong.empty();
     } catch (IOException _) {
       return OptionalLong.empty();
     }
-  }
-
-  private static long allowedBytes() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
   /** In a container with a limit of its own, the machine's figures say nothing. */

@@ -1,6 +1,7 @@
 package dev.hindsight.storage;
 
 import dev.hindsight.core.Slice;
+import dev.hindsight.quads.ShardChange;
 import java.util.Arrays;
 import java.util.List;
 

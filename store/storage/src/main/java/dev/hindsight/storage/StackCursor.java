@@ -2,6 +2,7 @@ package dev.hindsight.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.quads.ShardView;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,6 @@
 package dev.hindsight.storage;
 
+import dev.hindsight.quads.ShardView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

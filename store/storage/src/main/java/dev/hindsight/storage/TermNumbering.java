@@ -119,7 +119,7 @@ final class TermNumbering {
     return find(0, array, offset, length, scratch);
   }
 
-  /** The same for a term that the layers before one lack. */
+  /** The id of a term that the layers before one lack, or 0. */
   int find(int firstLayer, byte[] array, int offset, int length, Slice scratch) {
     long hash = firstLayer < layers.length ? Term.hash(array, offset, length) : 0;
     for (int place = firstLayer; place < layers.length; place++) {

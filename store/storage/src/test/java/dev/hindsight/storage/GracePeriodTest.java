@@ -9,6 +9,8 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -124,7 +126,7 @@ class GracePeriodTest {
       }
     }
     store.awaitIdle();
-    // Or they would be found in memory, not on disk.
+    // Without a collection they would be found in memory, not on disk.
     System.gc();
     List<Integer> versions = new ArrayList<>(IntStream.range(0, history.size()).boxed().toList());
     Collections.shuffle(versions, random);

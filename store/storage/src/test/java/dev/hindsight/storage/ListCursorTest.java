@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;

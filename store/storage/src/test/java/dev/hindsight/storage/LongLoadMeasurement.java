@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

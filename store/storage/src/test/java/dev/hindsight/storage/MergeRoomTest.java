@@ -9,6 +9,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
 import java.io.File;
 import java.nio.file.Path;
 import java.util.HexFormat;

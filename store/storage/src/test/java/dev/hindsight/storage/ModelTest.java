@@ -7,6 +7,8 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;

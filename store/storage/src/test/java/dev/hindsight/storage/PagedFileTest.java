@@ -3,6 +3,7 @@ package dev.hindsight.storage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.NativeMemory;
 import dev.hindsight.core.RandomFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -9,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;

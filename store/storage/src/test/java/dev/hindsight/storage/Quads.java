@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,7 +69,7 @@ final class Quads {
     return distinct;
   }
 
-  /** Also checks that each id is the one that its term is found under. */
+  /** Reads a cursor's quads, and checks that each id is the one that its term is found under. */
   static List<Quad> drain(ShardView view, ShardView.Cursor cursor, int batch) {
     return drain(view, cursor, batch, false);
   }

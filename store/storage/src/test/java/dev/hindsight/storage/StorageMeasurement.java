@@ -6,6 +6,8 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;

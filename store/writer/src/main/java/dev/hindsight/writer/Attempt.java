@@ -43,9 +43,6 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   private static final long LAST_BACK_OFF_MILLIS = 200;
 
-  /** Enough for a copy to take in a small load, unless its gateway is short of CPU. */
-  private static final long LEAST_COPY_MILLIS = 1_000;
-
   /** One id of a write, once it is ready to commit. An unstaged write has no staging. */
   private record Round(@Nullable Staging staging, Catalog catalog, Command.Commit command) {
     long writtenStores() {
@@ -63,29 +60,13 @@ final class Attempt {
   private final Committer shared;
   private final LedgerClient ledger;
   private final Clock timers;
+  private final WriteDeadlines deadlines;
   private final Write write;
   private final Executor splitter;
   private Function<Command, CompletableFuture<Outcome>> submitter;
   private final Consumer<SplitWrite> addition;
 
-  /**
-   * Until then its rounds wait for serving copies to take it in. A copy can also fetch a load
-   * later, so most of the time is kept for the commit, which may have to outwait a split.
-   */
-  private final long lastCopyMillis;
-
-  private final long answerMillis;
-  private final long patienceMillis;
-  private final long lastDeadlineMillis;
-  private final long lastRaceMillis;
-
-  /** Until then it waits for nodes that are only late, also once its patience has run out. */
-  private final long lateMillis;
-
-  private long deadlineMillis;
-  private long lastOfferMillis;
-
-  /** Of the layout that the last round was split by. */
+  /** The epoch of the layout that the last round was split by. */
   private long epoch;
 
   private boolean admitted;
@@ -119,31 +100,10 @@ final class Attempt {
     ledger = shared.ledger;
     submitter = ledger::submit;
     timers = shared.timers;
-    answerMillis = Math.max(ANSWER_MILLIS, limitMillis);
     this.write = write;
     this.splitter = splitter;
     this.addition = addition;
-    this.patienceMillis = patienceMillis;
-    long now = timers.nowMillis();
-    lastCopyMillis =
-        now + Math.min(limitMillis / 3, Math.max(LEAST_COPY_MILLIS, limitMillis - ANSWER_MILLIS));
-    deadlineMillis = now + patienceMillis;
-    // An offer needs time for its answer, so a small write gets no second one.
-    lastOfferMillis = now + answerMillis - ANSWER_MILLIS;
-    lastDeadlineMillis = Math.max(deadlineMillis, lastOfferMillis);
-    lastRaceMillis = now + ANSWER_MILLIS;
-    lateMillis = Math.min(lastRaceMillis, now + limitMillis);
-  }
-
-  /** The time that a load has lost to a change of the layout is no sign of a store that is down. */
-  private void renewPatience() {
-    deadlineMillis = Math.min(timers.nowMillis() + patienceMillis, lastDeadlineMillis);
-  }
-
-  /** A silent voter is found out soon, so in most of a long round the voters were at work. */
-  private void excuse(long roundMillis) {
-    deadlineMillis =
-        Math.min(deadlineMillis + Math.max(0, roundMillis - ANSWER_MILLIS), lastDeadlineMillis);
+    deadlines = new WriteDeadlines(timers, patienceMillis, limitMillis);
   }
 
   /**
@@ -151,8 +111,7 @@ final class Attempt {
    * that is down, and long waits would only cost it chances.
    */
   private void raceAgain() {
-    long renewed = Math.min(timers.nowMillis() + patienceMillis, lastRaceMillis);
-    deadlineMillis = Math.max(deadlineMillis, renewed);
+    deadlines.renewAfterRace();
     rounds = Math.min(rounds, 1);
   }
 
@@ -163,7 +122,7 @@ final class Attempt {
   private boolean outwaits(@Nullable Outcome outcome, Runnable step) {
     if (!isRefusal(outcome, Outcome.Reason.LATE)
         || isCancelled()
-        || timers.nowMillis() >= lateMillis) {
+        || !deadlines.waitsForLateNodes()) {
       return false;
     }
     timers.afterMillis(LAST_BACK_OFF_MILLIS, step);
@@ -184,9 +143,7 @@ final class Attempt {
     if (code != ErrorCode.LEDGER_UNREACHABLE && code != ErrorCode.STORE_UNREACHABLE) {
       return false;
     }
-    long now = timers.nowMillis();
-    lastOfferMillis = Math.min(lastOfferMillis, now + patienceMillis);
-    if (now + LAST_BACK_OFF_MILLIS > lastOfferMillis) {
+    if (!deadlines.allowAnotherOffer(LAST_BACK_OFF_MILLIS)) {
       return false;
     }
     timers.afterMillis(LAST_BACK_OFF_MILLIS, step);
@@ -252,7 +209,7 @@ final class Attempt {
 
     if (catalog.layout().epoch() > epoch) {
       epoch = catalog.layout().epoch();
-      renewPatience();
+      deadlines.renewPatience();
     }
     List<ShardBatch> carried = split.carried(shared.copies);
     if (split.fitsInRecord(carried)) {
@@ -263,13 +220,13 @@ final class Attempt {
   }
 
   private void stage(SplitWrite split, WriteId id, Catalog catalog, List<ShardBatch> carried) {
-    Staging staging = new Staging(shared.network, timers, split, id, limits());
+    Staging staging = new Staging(shared.network, timers, split, id, deadlines.limits());
     stagesFiles = split.parts().stream().anyMatch(part -> part.batch().hasFiles());
     long beganMillis = timers.nowMillis();
     CompletableFuture<List<Holder>> staged = staging.start();
     List<ShardBatch> files = split.files();
     if (!files.isEmpty()) {
-      long spareMillis = Math.max(0, lastCopyMillis - timers.nowMillis());
+      long spareMillis = deadlines.millisForCopies();
       CompletableFuture<?> expected =
           CompletableFuture.allOf(
               shared.copies.expectAtStores(catalog, files, spareMillis),
@@ -290,15 +247,11 @@ final class Attempt {
               } else {
                 staging.discard();
                 if (stagesFiles) {
-                  excuse(timers.nowMillis() - beganMillis);
+                  deadlines.excuse(timers.nowMillis() - beganMillis);
                 }
                 retry(HindsightException.of(failure));
               }
             });
-  }
-
-  private Majorities.Limits limits() {
-    return new Majorities.Limits(deadlineMillis, lateMillis, answerMillis);
   }
 
   private void admit(Layout layout, long stores) {
@@ -341,7 +294,8 @@ final class Attempt {
                   || cause.code() == ErrorCode.OVERLOADED) {
                 round.discard();
                 giveUp(cause);
-              } else if (reason(cause) instanceof NoMajority && answerMillis == ANSWER_MILLIS) {
+              } else if (reason(cause) instanceof NoMajority
+                  && deadlines.answerMillis() == ANSWER_MILLIS) {
                 // It would be in vain to wait for this, which may still keep a late copy out.
                 ledger.submit(new Command.Abort(round.command.record().id()));
                 unknown(cause.getMessage());
@@ -410,7 +364,10 @@ final class Attempt {
       case Outcome.Committed commit ->
           endWith(
               shared.acknowledgements.confirm(
-                  commit.version(), round.command.record().shards(), round.catalog, answerMillis));
+                  commit.version(),
+                  round.command.record().shards(),
+                  round.catalog,
+                  deadlines.answerMillis()));
       case Outcome.Duplicate first -> {
         round.discard();
         endAsRepeat(first);
@@ -421,7 +378,7 @@ final class Attempt {
         if (isCancelled() || !(outwaits(outcome, again) || offersAgain(down, again))) {
           round.discard();
           if (stagesFiles && isRefusal(outcome, Outcome.Reason.LATE)) {
-            renewPatience();
+            deadlines.renewPatience();
           }
           retry(down);
         }
@@ -429,14 +386,14 @@ final class Attempt {
       case Outcome.Refused(Outcome.Reason reason, String message) -> {
         round.discard();
         if (reason == Outcome.Reason.STALE_EPOCH) {
-          renewPatience();
+          deadlines.renewPatience();
           // A move changes the voters twice in a row, and each change is owed a try.
           rounds = 0;
         } else if (reason == Outcome.Reason.GRAPH_HOME || reason == Outcome.Reason.ABORTED) {
           raceAgain();
         } else if (reason == Outcome.Reason.EXPIRED && stagesFiles) {
           // Its voters took long, and have it prepared now.
-          renewPatience();
+          deadlines.renewPatience();
         }
         if (reason != Outcome.Reason.EXPIRED) {
           refusedIn = round.catalog.timeline();
@@ -456,7 +413,7 @@ final class Attempt {
   /** It is in force, and only the answer to the same command can say that its stores hold it. */
   private void awaitHolding(Round round, String why) {
     // The ledger does not say whether their keepers are down, or only late.
-    if (!limits().allowAnotherTry(timers.nowMillis(), true) || isCancelled()) {
+    if (!deadlines.allowAnotherTry(true) || isCancelled()) {
       unknown(why);
       return;
     }
@@ -480,11 +437,11 @@ final class Attempt {
   private void retry(HindsightException cause) {
     Catalog latest = ledger.latest();
     if (latest != null && latest.layout().epoch() > epoch) {
-      renewPatience();
+      deadlines.renewPatience();
     }
     // A first refusal may only mean an old catalog, however long it took to come.
     if (cause.code() == ErrorCode.OVERLOADED
-        || (!limits().allowAnotherTry(timers.nowMillis(), cause instanceof Majorities.Late)
+        || (!deadlines.allowAnotherTry(cause instanceof Majorities.Late)
             && (rounds > 0 || cause.code() == ErrorCode.STORE_UNREACHABLE))) {
       recallOrGiveUp(cause);
     } else if (rounds++ == 0) {

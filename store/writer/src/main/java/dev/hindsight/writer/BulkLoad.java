@@ -121,7 +121,7 @@ public final class BulkLoad {
     return graphs.filled();
   }
 
-  /** The same with those that it deletes from. */
+  /** The {@link #filledGraphs}, and the graphs that it deletes from. */
   public Set<Term> graphs() {
     return graphs.names().keySet();
   }

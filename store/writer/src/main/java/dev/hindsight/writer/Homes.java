@@ -101,7 +101,7 @@ final class Homes {
     return yielding != 0 && catalog.home(graph) != NONE && catalog.home(graph) != existing(graph);
   }
 
-  /** The same for a graph that the write removes from, which must be of the store that it names. */
+  /** The home of a graph that the write removes from, which must be of the store that it names. */
   int forRemoval(Term graph) {
     int home = existing(graph);
     if (isForeign(home)) {
@@ -127,7 +127,10 @@ final class Homes {
     return namesStore && home != NONE && home != newGraphStore;
   }
 
-  /** The same for a load under way, which says only at its commit which graphs it means. */
+  /**
+   * Where new quads will likely go, for a load under way, which says only at its commit which
+   * graphs it means.
+   */
   int likelyForInsert(Term graph) {
     requireNoDigest(graph);
     int home = existing(graph);

@@ -34,7 +34,7 @@ final class KnownCatalog implements Uploads.Layouts {
     return requireNonNull(ledger.latest());
   }
 
-  /** The same, or null if a write should take a snapshot first. */
+  /** The {@link #latest} catalog, or null if a write should take a snapshot first. */
   @Nullable Catalog recent() {
     Catalog latest = ledger.latest();
     if (latest == null || timers.nowMillis() - refreshedMillis >= TOO_OLD_MILLIS) {

@@ -110,7 +110,7 @@ final class Majorities {
     return reached;
   }
 
-  /** The same, and asks the spares after a time. */
+  /** Completes once a majority of every shard has answered, and asks the spares after a time. */
   CompletableFuture<List<Holder>> start(long spareMillis) {
     Runnable cancel = timers.afterMillis(spareMillis, () -> votes.forEach(this::askSpares));
     start().whenComplete((_, _) -> cancel.run());

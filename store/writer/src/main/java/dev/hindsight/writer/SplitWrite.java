@@ -16,7 +16,7 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.ledger.NameFilter;
 import dev.hindsight.ledger.UnplacedDeletes;
-import dev.hindsight.storage.ShardChange;
+import dev.hindsight.quads.ShardChange;
 import dev.hindsight.writer.protocol.BulkMark;
 import dev.hindsight.writer.protocol.SegmentFile;
 import dev.hindsight.writer.protocol.ShardBatch;

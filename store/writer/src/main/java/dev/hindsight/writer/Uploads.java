@@ -67,7 +67,7 @@ final class Uploads {
     /** Has it brought up to date, without waiting. */
     default void refreshLayout() {}
 
-    /** The same, blocking until that is done or has failed. */
+    /** Has the layout brought up to date, blocking until that is done or has failed. */
     default void awaitLayout() {}
   }
 

@@ -12,6 +12,7 @@ import dev.hindsight.ledger.UnplacedDeletes;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -104,182 +105,55 @@ public record Write(
   }
 
   public Write emptying(long mask) {
-    return with(
-        new Stores(
-            stores.named,
-            mask,
-            stores.bulk,
-            stores.cleared,
-            stores.allowed,
-            stores.repair,
-            stores.newHomes,
-            stores.unplaced));
+    return edited(draft -> draft.emptied = mask);
   }
 
   public Write withNewGraphStore(@Nullable String store) {
-    return with(
-        new Stores(
-            store,
-            stores.emptied,
-            stores.bulk,
-            stores.cleared,
-            stores.allowed,
-            stores.repair,
-            stores.newHomes,
-            stores.unplaced));
+    return edited(draft -> draft.named = store);
   }
 
   public Write bulkIn(long mask) {
-    return with(
-        new Stores(
-            stores.named,
-            stores.emptied,
-            mask,
-            stores.cleared,
-            stores.allowed,
-            stores.repair,
-            stores.newHomes,
-            stores.unplaced));
+    return edited(draft -> draft.bulk = mask);
   }
 
   public Write clearing(Map<Integer, Long> quads) {
-    return with(
-        new Stores(
-            stores.named,
-            stores.emptied,
-            stores.bulk,
-            quads,
-            stores.allowed,
-            stores.repair,
-            stores.newHomes,
-            stores.unplaced));
+    return edited(draft -> draft.cleared = quads);
   }
 
   public Write allowedIn(long mask) {
-    return with(
-        new Stores(
-            stores.named,
-            stores.emptied,
-            stores.bulk,
-            stores.cleared,
-            mask,
-            stores.repair,
-            stores.newHomes,
-            stores.unplaced));
+    return edited(draft -> draft.allowed = mask);
   }
 
   public Write repairing(Repair repair) {
-    return with(
-        new Stores(
-            stores.named,
-            stores.emptied,
-            stores.bulk,
-            stores.cleared,
-            stores.allowed,
-            repair,
-            stores.newHomes,
-            stores.unplaced));
+    return edited(draft -> draft.repair = repair);
   }
 
   public Write withNewHomes(ToIntFunction<Term> homes) {
-    return with(
-        new Stores(
-            stores.named,
-            stores.emptied,
-            stores.bulk,
-            stores.cleared,
-            stores.allowed,
-            stores.repair,
-            homes,
-            stores.unplaced));
+    return edited(draft -> draft.newHomes = homes);
   }
 
   public Write withUnplaced(UnplacedDeletes unplaced) {
-    return with(
-        new Stores(
-            stores.named,
-            stores.emptied,
-            stores.bulk,
-            stores.cleared,
-            stores.allowed,
-            stores.repair,
-            stores.newHomes,
-            unplaced));
-  }
-
-  private Write with(Stores other) {
-    return new Write(
-        clearedGraphs,
-        deletes,
-        inserts,
-        homes,
-        other,
-        reads,
-        idempotencyKey,
-        cancelled,
-        repeated,
-        step);
+    return edited(draft -> draft.unplaced = unplaced);
   }
 
   public Write withHomes(Map<Term, String> assigned) {
-    return new Write(
-        clearedGraphs,
-        deletes,
-        inserts,
-        assigned,
-        stores,
-        reads,
-        idempotencyKey,
-        cancelled,
-        repeated,
-        step);
+    return edited(draft -> draft.homes = assigned);
   }
 
   public Write withReads(@Nullable ReadSet read) {
-    return new Write(
-        clearedGraphs,
-        deletes,
-        inserts,
-        homes,
-        stores,
-        read,
-        idempotencyKey,
-        cancelled,
-        repeated,
-        step);
+    return edited(draft -> draft.reads = read);
   }
 
   public Write withIdempotencyKey(String key) {
-    return new Write(
-        clearedGraphs, deletes, inserts, homes, stores, reads, key, cancelled, repeated, step);
+    return edited(draft -> draft.idempotencyKey = key);
   }
 
   public Write unless(BooleanSupplier stopped) {
-    return new Write(
-        clearedGraphs,
-        deletes,
-        inserts,
-        homes,
-        stores,
-        reads,
-        idempotencyKey,
-        stopped,
-        repeated,
-        step);
+    return edited(draft -> draft.cancelled = stopped);
   }
 
   public Write ifRepeated(Runnable listener) {
-    return new Write(
-        clearedGraphs,
-        deletes,
-        inserts,
-        homes,
-        stores,
-        reads,
-        idempotencyKey,
-        cancelled,
-        listener,
-        step);
+    return edited(draft -> draft.repeated = listener);
   }
 
   /** The store that a graph lives in, or will if the write fills it and nothing else does first. */
@@ -294,17 +168,7 @@ public record Write(
   }
 
   public Write asStep(Standby.@Nullable Step given) {
-    return new Write(
-        clearedGraphs,
-        deletes,
-        inserts,
-        homes,
-        stores,
-        reads,
-        idempotencyKey,
-        cancelled,
-        repeated,
-        given);
+    return edited(draft -> draft.step = given);
   }
 
   public Write withoutQuads() {
@@ -312,17 +176,51 @@ public record Write(
   }
 
   public Write withQuads(List<Quad> deleted, List<Quad> inserted) {
-    return new Write(
-        clearedGraphs,
-        deleted,
-        inserted,
-        homes,
-        stores,
-        reads,
-        idempotencyKey,
-        cancelled,
-        repeated,
-        step);
+    return edited(
+        draft -> {
+          draft.deletes = deleted;
+          draft.inserts = inserted;
+        });
+  }
+
+  private Write edited(Consumer<Draft> edit) {
+    Draft draft = new Draft();
+    edit.accept(draft);
+    return draft.toWrite();
+  }
+
+  /** A copy of this write's parts that can be changed. */
+  private final class Draft {
+    List<Quad> deletes = deletes();
+    List<Quad> inserts = inserts();
+    Map<Term, String> homes = homes();
+    @Nullable ReadSet reads = reads();
+    String idempotencyKey = idempotencyKey();
+    BooleanSupplier cancelled = cancelled();
+    Runnable repeated = repeated();
+    Standby.@Nullable Step step = step();
+    @Nullable String named = stores.named;
+    long emptied = stores.emptied;
+    long bulk = stores.bulk;
+    Map<Integer, Long> cleared = stores.cleared;
+    long allowed = stores.allowed;
+    Repair repair = stores.repair;
+    ToIntFunction<Term> newHomes = stores.newHomes;
+    UnplacedDeletes unplaced = stores.unplaced;
+
+    Write toWrite() {
+      return new Write(
+          clearedGraphs,
+          deletes,
+          inserts,
+          homes,
+          new Stores(named, emptied, bulk, cleared, allowed, repair, newHomes, unplaced),
+          reads,
+          idempotencyKey,
+          cancelled,
+          repeated,
+          step);
+    }
   }
 
   /** The size of the terms of all quads. */

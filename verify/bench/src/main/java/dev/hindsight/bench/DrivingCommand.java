@@ -86,6 +86,14 @@ abstract class DrivingCommand implements Callable<Integer> {
           "Give all gateways the same share. By default a request goes to the one with the fewest in hand.")
   boolean equalShares;
 
+  // Off, since the scientists' own clients send no such header. With it, gateways that have few
+  // connections each refuse an overload. See journal/thousand-machines.md.
+  @Option(
+      names = "--as-proxy",
+      description =
+          "Say in X-Request-Start when each request was due, as a balancer does. The cluster must trust this machine as a proxy.")
+  boolean asProxy;
+
   @Option(
       names = "--draws",
       description =
@@ -152,7 +160,8 @@ abstract class DrivingCommand implements Callable<Integer> {
             get,
             Duration.ofSeconds(timeoutSeconds),
             Duration.ofSeconds(resendSeconds),
-            equalShares);
+            equalShares,
+            asProxy);
     try (Driver driver = new Driver(endpoints, traffic, server.processes(), options)) {
       BenchCommand.requireCorrect(drive(driver));
     } finally {

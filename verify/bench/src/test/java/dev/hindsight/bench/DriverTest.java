@@ -1,5 +1,6 @@
 package dev.hindsight.bench;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,6 +22,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +30,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -155,7 +159,13 @@ class DriverTest {
     for (Duration resendAfter : List.of(Duration.ZERO, Duration.ofMillis(200))) {
       var options =
           new Driver.Options(
-              8, 1, false, Duration.ofSeconds(resendAfter.isZero() ? 1 : 60), resendAfter, true);
+              8,
+              1,
+              false,
+              Duration.ofSeconds(resendAfter.isZero() ? 1 : 60),
+              resendAfter,
+              true,
+              false);
       try (ServerSocket silent = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress());
           Driver driver =
               new Driver(
@@ -171,6 +181,29 @@ class DriverTest {
         assertEquals(resendAfter.isZero(), report.queries().unanswered() > 0);
         assertEquals(resendAfter.isZero(), report.totals.get(Tallies.RESENT).requests() == 0);
         assertTrue(report.correct());
+      }
+    }
+  }
+
+  @Test
+  void asAProxyItSaysWhenEachRequestWasDue() throws IOException {
+    for (boolean get : new boolean[] {false, true}) {
+      var options =
+          new Driver.Options(1, 1, get, Duration.ofSeconds(1), Duration.ZERO, false, true);
+      try (ServerSocket silent = new ServerSocket(0, 1000, InetAddress.getLoopbackAddress())) {
+        var endpoint =
+            new Endpoint(URI.create("http://127.0.0.1:" + silent.getLocalPort()), null, null);
+        long beforeMillis = Instant.now().toEpochMilli();
+        try (Driver driver = new Driver(List.of(endpoint), TRAFFIC, new Processes(), options)) {
+          driver.run(new Load(50, 0, 0, 1, 0, 0, true, false, Map.of()), (_, _) -> {});
+        }
+        try (Socket first = silent.accept()) {
+          String request = new String(first.getInputStream().readAllBytes(), UTF_8);
+          Matcher start = Pattern.compile("\r\nX-Request-Start: t=(\\d+)\r\n\r\n").matcher(request);
+          assertTrue(start.find(), request);
+          long dueMillis = Long.parseLong(start.group(1)) / 1000;
+          assertTrue(beforeMillis <= dueMillis && dueMillis <= Instant.now().toEpochMilli());
+        }
       }
     }
   }

@@ -82,7 +82,7 @@ class RollingUpgradeTest {
       serveFrom(node);
     }
     String shown = next.succeeds(cluster, "upgrade");
-    assertEquals(3, shown.lines().filter(line -> line.contains("levels 1 to 4")).count(), shown);
+    assertEquals(3, shown.lines().filter(line -> line.contains("levels 2 to 4")).count(), shown);
     assertHas("at level 3. --finish raises it to 4", shown);
     cluster.command("split", "a");
 

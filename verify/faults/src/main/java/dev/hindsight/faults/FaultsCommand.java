@@ -195,6 +195,11 @@ public final class FaultsCommand implements Callable<Integer> {
   private @Nullable Path faketime;
 
   @Option(
+      names = "--clock-rates",
+      description = "With --faketime: add clock-rate, which makes a node's clocks fast or slow.")
+  private boolean clockRates;
+
+  @Option(
       names = "--url",
       split = ",",
       description =
@@ -219,6 +224,9 @@ public final class FaultsCommand implements Callable<Integer> {
         urls == null || urls.stream().allMatch(url -> url.toString().matches("https?://.+")),
         "--url must begin with http:// or https://");
     require(faketime == null || Files.isRegularFile(faketime), "no such file: " + faketime);
+    require(
+        faketime != null || !clockRates,
+        "--clock-rates needs --faketime with the path of libfaketimeMT.so.1; install libfaketime");
     require(oldRelease == null || Files.isExecutable(oldRelease), "no such program: " + oldRelease);
     require(
         urls == null || Collections.disjoint(features(), NEED_OWN_CLUSTER),
@@ -302,6 +310,7 @@ public final class FaultsCommand implements Callable<Integer> {
           && (features().contains(Feature.WARMUP) || !kind.needsWarmup())
           && (features().contains(Feature.REUSE) || kind != Fault.SWITCH_REUSE)
           && (faketime != null || kind != Fault.CLOCK)
+          && (clockRates || kind != Fault.CLOCK_RATE)
           && (relays >= Nemesis.RELAYS_OF_A_NODE || kind != Fault.RELAYS_DOWN)
           && (nodes == 0 || !(kind.needsOwnPlanners() || kind == Fault.FENCE))) {
         possible.put(kind.label(), kind);
@@ -311,7 +320,7 @@ public final class FaultsCommand implements Callable<Integer> {
     for (String name : faults == null ? possible.keySet() : faults) {
       require(
           possible.containsKey(name),
-          "'%s' is not one of %s; --loop-disks, --faketime, --relays 3, --nodes 0 and --features splits,warmup,reuse add more"
+          "'%s' is not one of %s; --loop-disks, --faketime, --clock-rates, --relays 3, --nodes 0 and --features splits,warmup,reuse add more"
               .formatted(name, possible.keySet()));
       kinds.add(possible.get(name));
     }

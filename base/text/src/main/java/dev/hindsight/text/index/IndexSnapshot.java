@@ -64,7 +64,7 @@ public final class IndexSnapshot implements AutoCloseable {
   public Candidates best(
       Search search, int rows, IntUnaryOperator rowsOf, SearchBudget searchBudget) {
     BestMatches best = new BestMatches(search, rows, rowsOf, terms, searchBudget);
-    // Those of short texts come first, and the others can often be passed over.
+    // Segments of short texts come first, and the others can often be passed over.
     segments.sort(Comparator.comparingInt(segment -> segment.length(segment.size() - 1, 1)));
     segments.forEach(best::offer);
     for (IntsRef ids : waiting) {

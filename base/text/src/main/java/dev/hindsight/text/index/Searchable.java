@@ -7,7 +7,7 @@ public interface Searchable {
   /** Null if there is none for this view. It lasts as long as the view. */
   @Nullable IndexSnapshot textIndex(int predicate);
 
-  /** That of the index which this view's searches of a predicate use. */
+  /** The scope of the index which this view's searches of a predicate use. */
   IndexScope indexScope(int predicate);
 
   TextIndexes textIndexes();

@@ -74,7 +74,7 @@ final class SegmentQuery {
     return supplier.get(Long.MAX_VALUE);
   }
 
-  /** Those of its matches, and then {@link Candidates#END} once. */
+  /** The ids of its matches, and then {@link Candidates#END} once. */
   IntSupplier ids() {
     Scorer matches = InMemory.<@Nullable Scorer>get(() -> open(ScoreMode.COMPLETE_NO_SCORES));
     DocIdSetIterator documents = matches == null ? DocIdSetIterator.empty() : matches.iterator();

@@ -79,7 +79,10 @@ final class WordFinder {
     return true;
   }
 
-  /** Likewise. Unless its start is long, it goes by the trigrams of its parts. */
+  /**
+   * Finds the words that match a wildcard, and returns false if that would try more than {@code
+   * most}. Unless its start is long, it goes by the trigrams of its parts.
+   */
   boolean matching(Segment segment, Clause.Wildcard wildcard, long most, WordUnion into)
       throws IOException {
     String start = wildcard.parts().getFirst();

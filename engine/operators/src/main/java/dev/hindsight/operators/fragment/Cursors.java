@@ -1,13 +1,17 @@
 package dev.hindsight.operators.fragment;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.operators.Deadline;
+import dev.hindsight.wire.Fiber;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 
 /**
  * Fragments that wait between pages. A cursor is good for one page, so a request that is sent twice
@@ -29,9 +33,18 @@ final class Cursors {
     }
     long cursor = ThreadLocalRandom.current().nextLong() | 1;
     waiting.put(cursor, next);
-    next.orTimeout(
-            Math.clamp(deadline.remainingMillis(), 1, MAX_IDLE_MILLIS), TimeUnit.MILLISECONDS)
-        .whenComplete((_, _) -> waiting.remove(cursor));
+    // The loop's own timer wakes no other thread.
+    var timer =
+        requireNonNull(Fiber.currentLoop())
+            .schedule(
+                () -> next.completeExceptionally(new TimeoutException()),
+                Math.clamp(deadline.remainingMillis(), 1, MAX_IDLE_MILLIS),
+                TimeUnit.MILLISECONDS);
+    next.whenComplete(
+        (_, _) -> {
+          timer.cancel(false);
+          waiting.remove(cursor);
+        });
     return cursor;
   }
 

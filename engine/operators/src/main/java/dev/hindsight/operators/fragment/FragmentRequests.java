@@ -24,6 +24,9 @@ public final class FragmentRequests {
     CLOSE
   }
 
+  private static final int WANTS_FOOTPRINT = 1;
+  private static final int HAS_COMPUTED_MUCH = 2;
+
   private FragmentRequests() {}
 
   /**
@@ -34,6 +37,7 @@ public final class FragmentRequests {
    * @param quietEntries a pattern with more matches ends the page, and is announced before it is
    *     read
    * @param footprint whether to report what the fragment read
+   * @param computedMuch whether the query is no longer a light one. It needs cluster level 3
    * @param longClient 0, unless the query has computed for long. Its work then gives way, and takes
    *     turns by this number of its client
    */
@@ -47,19 +51,30 @@ public final class FragmentRequests {
       long millisLeft,
       long nowMillis,
       boolean footprint,
+      boolean computedMuch,
       int longClient) {
     /** Reads what follows the kind of request. */
     public static Header read(Decoder in) {
+      int shard = in.natural();
+      long history = in.number();
+      long version = in.number();
+      long lastCommit = in.number();
+      int pageRows = in.natural();
+      long quietEntries = in.bool() ? in.number() : Long.MAX_VALUE;
+      long millisLeft = in.number();
+      long nowMillis = in.number();
+      int flags = in.below(2 * HAS_COMPUTED_MUCH);
       return new Header(
-          in.natural(),
-          in.number(),
-          in.number(),
-          in.number(),
-          in.natural(),
-          in.bool() ? in.number() : Long.MAX_VALUE,
-          in.number(),
-          in.number(),
-          in.bool(),
+          shard,
+          history,
+          version,
+          lastCommit,
+          pageRows,
+          quietEntries,
+          millisLeft,
+          nowMillis,
+          (flags & WANTS_FOOTPRINT) != 0,
+          (flags & HAS_COMPUTED_MUCH) != 0,
           in.natural());
     }
 
@@ -72,7 +87,8 @@ public final class FragmentRequests {
         out.number(quietEntries);
       }
       out.number(Math.max(0, millisLeft)).number(nowMillis);
-      return out.bool(footprint).number(longClient);
+      out.number((footprint ? WANTS_FOOTPRINT : 0) | (computedMuch ? HAS_COMPUTED_MUCH : 0));
+      return out.number(longClient);
     }
   }
 
@@ -108,6 +124,7 @@ public final class FragmentRequests {
             millisLeft,
             was.nowMillis,
             was.footprint,
+            was.computedMuch,
             was.longClient);
     int rest = was.write(new Encoder()).size();
     return header.write(new Encoder()).raw(open, rest, open.length - rest).toBytes();

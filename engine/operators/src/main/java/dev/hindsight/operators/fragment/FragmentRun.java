@@ -21,7 +21,7 @@ import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Payoff;
 import dev.hindsight.operators.RowsWriter;
 import dev.hindsight.operators.ShardRun;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -213,13 +213,15 @@ final class FragmentRun extends ShardRun {
 
   /**
    * On a busy loop most of a page's time is spent in the queue, and each slice would cost a round
-   * trip. So a page with little work stays for as long as the gateway is patient.
+   * trip. So a page with little work stays for as long as the gateway is patient. Only slices that
+   * have ended count as work, since those are charged without the time that the thread was off its
+   * core.
    */
   private boolean isPageDue(long now) {
     long overNanos = now - pageStartNanos - PAGE_NANOS;
     return overNanos > 0
         && (overNanos > Math.min((now - startNanos) / 8, LONGEST_PAGE_NANOS)
-            || Fiber.computingNanos() - computedBeforeNanos > PAGE_NANOS);
+            || Fiber.chargedNanos() - computedBeforeNanos > PAGE_NANOS);
   }
 
   @Override
@@ -385,7 +387,7 @@ final class FragmentRun extends ShardRun {
     reserve(0);
     demand = Fiber.await(next);
     pageStartNanos = Time.nanos();
-    computedBeforeNanos = Fiber.computingNanos();
+    computedBeforeNanos = Fiber.chargedNanos();
   }
 
   private byte[] takePage(long cursor) {

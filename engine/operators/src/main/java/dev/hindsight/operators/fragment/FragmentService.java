@@ -17,8 +17,8 @@ import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.Shortcut;
-import dev.hindsight.storage.ShardView;
-import dev.hindsight.storage.ShardViews;
+import dev.hindsight.quads.ShardView;
+import dev.hindsight.quads.ShardViews;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.RunQueue;
@@ -135,6 +135,9 @@ public final class FragmentService implements Network.Handler {
         loop,
         () -> {
           Fiber.endWithin(TimeUnit.MILLISECONDS.toNanos(header.millisLeft()), entry.lateNanos);
+          if (header.computedMuch()) {
+            Fiber.serveComputation();
+          }
           if (header.longClient() != 0) {
             Fiber.join(RunQueue.of(loop).shareOf(header.longClient()));
             Fiber.becomeLong();

@@ -75,7 +75,10 @@ public final class SharedWork<K> {
       return query(() -> {});
     }
 
-    /** The same, with a task for its fiber at each sign of life, once it has been waited for. */
+    /**
+     * The query as it must run, with a task for its fiber at each sign of life, once it has been
+     * waited for.
+     */
     public Query query(Runnable whileAwaited) {
       return query.heldBy(
           new Watched(
@@ -180,7 +183,7 @@ public final class SharedWork<K> {
     return await(key, query, useful, Long.MAX_VALUE);
   }
 
-  /** The same for about so long at most. */
+  /** Waits for the work on a key for about so long at most, and says whether it has ended. */
   public boolean await(K key, Query query, Predicate<Query> useful, long mostMillis) {
     Lead lead = leads.get(key);
     if (lead == null || !lead.suitsCaller() || !useful.test(lead.query)) {

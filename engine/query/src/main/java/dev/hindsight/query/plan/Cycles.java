@@ -156,15 +156,17 @@ record Cycles(
   /** Whole lists, which other patterns with the same predicate can share. */
   private Leaves.Dispatch lists(Choices.Move move, Bound before, int slot) {
     Part part = plain(List.of(move.withAllKeys()), before).getFirst();
-    return builder.dispatch(
-        block,
-        part,
-        Choices.Method.BIND,
-        requireNonNull(part.site()),
-        RowDemand.all(Slots.NONE.with(slot), false),
-        null,
-        null,
-        false);
+    return builder
+        .newFragment()
+        .dispatch(
+            block,
+            part,
+            Choices.Method.BIND,
+            requireNonNull(part.site()),
+            RowDemand.all(Slots.NONE.with(slot), false),
+            null,
+            null,
+            false);
   }
 
   private ShorterSideOperator.Way way(

@@ -34,7 +34,7 @@ public interface Estimates {
     return 0;
   }
 
-  /** The same beliefs, having seen that a look-up leads to a hub. */
+  /** These estimates, having seen that a look-up leads to a hub. */
   default Estimates withHub(Lookup hub, double matchesPerKey) {
     return new AmendedEstimates(this) {
       @Override

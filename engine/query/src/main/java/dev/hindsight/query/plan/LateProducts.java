@@ -25,7 +25,7 @@ record LateProducts(PlanBuilder builder, Block block, Sources sources, int blind
   /** One row repeats nothing, and a side may be a hub that the planned order only checks. */
   private static final double LEAST_FACTOR = 2;
 
-  /** The same moves, with the first factor put off if that pays. */
+  /** The given moves, with the first factor put off if that pays. */
   List<Choices.Move> reorder(List<Choices.Move> moves, Bound entry) {
     Slots own = Slots.NONE;
     int end = 0;

@@ -81,7 +81,7 @@ public interface Leaves {
   Operator remote(Dispatch dispatch);
 
   /**
-   * The same for a pattern whose one output will come back as its one key.
+   * The remote operator for a pattern whose one output will come back as its one key.
    *
    * @param mostNodes about how many of those a store may answer for unasked
    */

@@ -96,7 +96,7 @@ sealed interface Operation
       return modifiers.stream().skip(depth + 1L).allMatch(Algebra.Project.class::isInstance);
     }
 
-    /** The same with these variables bound when its body starts. */
+    /** This subquery with these variables bound when its body starts. */
     Subquery given(Slots slots) {
       return new Subquery(body, modifiers, slots, Slots.NONE);
     }

@@ -1,5 +1,6 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.operators.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,9 @@ record Part(
     @Nullable Function<RowDemand, Plan> join) {
   /** The keys and matches that may be asked for in vain, to save a round. */
   private static final double WASTE_FOR_A_ROUND = 24;
+
+  /** How far from 1 the fan-out of an attribute may be. */
+  private static final double ATTRIBUTE_SPREAD = 0.2;
 
   Part(List<Choices.Move> moves, @Nullable Site site, Bound before) {
     this(moves, site, before, null);
@@ -59,13 +63,8 @@ record Part(
     for (Choices.Move move : moves) {
       Item item = block.items().get(move.position());
       boolean whole = Optimizer.sendsAll(item, move.method());
-      // A plan that was chosen before a star was proven would fetch lists that the store can check.
-      boolean joinsStar =
-          open != null
-              && open.subjects() == Subjects.COLOCATED
-              && item.operation() instanceof Pattern;
       Site longer =
-          open == null || !(whole || joinsStar)
+          open == null || !(whole || joinsStar(open, block, move))
               ? null
               : open.extend(item, bound.certain(), bound.possible(), sources);
       if (longer != null) {
@@ -85,6 +84,29 @@ record Part(
       bound = bound.after(item);
     }
     return parts;
+  }
+
+  /**
+   * Whether a pattern that was to fetch lists is better joined in the fragment before it. A plan
+   * may have been chosen before its star was proven. And an attribute adds no rows there, where the
+   * gateway would get each subject again, and hash it.
+   */
+  private static boolean joinsStar(Site open, Block block, Choices.Move move) {
+    return block.item(move).operation() instanceof Pattern pattern
+        && (open.subjects() == Subjects.COLOCATED
+            || (pattern.subject().equals(open.subject())
+                && fetchesAttribute(block, move, pattern)));
+  }
+
+  /** Whether it fetches about one value for each subject, which no other pattern joins on. */
+  private static boolean fetchesAttribute(Block block, Choices.Move move, Pattern pattern) {
+    return move.method() == Choices.Method.FETCH
+        && Math.abs(move.catalogFanOut() - 1) < ATTRIBUTE_SPREAD
+        && pattern.object() instanceof Operand.Variable(int value)
+        && block.items().stream()
+                .filter(item -> !item.isEager() && item.variables().mentioned().has(value))
+                .count()
+            == 1;
   }
 
   /** The earlier stages whose input already has this one's keys. */

@@ -1,19 +1,16 @@
 package dev.hindsight.query.plan;
 
 import static dev.hindsight.operators.Plan.Stage.uncounted;
-import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
-import dev.hindsight.algebra.SizeLimit;
 import dev.hindsight.core.Release;
 import dev.hindsight.operators.Operators;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.fragment.Fragment;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -83,19 +80,13 @@ public final class PlanBuilder {
    */
   private boolean unplanned;
 
+  private boolean inPlannedSide;
+
   /** Whether what is being built repeats steps that are counted elsewhere. */
   private boolean repeating;
 
-  /** The parameters of the fragment being built; null at the gateway. */
-  private @Nullable BitSet shipped;
-
-  /**
-   * The items that it counts, each by its place here, so that a wide query's fragments stay small.
-   */
-  private final List<Integer> counted = new ArrayList<>();
-
-  /** The most memory that one of its modifiers is known to need. */
-  private long expectedBytes;
+  /** The fragment that is being built; null at the gateway. */
+  private @Nullable FragmentBuilder shipped;
 
   private PlanBuilder(
       QueryBlocks outline,
@@ -181,7 +172,7 @@ public final class PlanBuilder {
                 : Part.cut(block, moves, entry, sources, shipped == null ? mode : null));
   }
 
-  private ValueJoins valueJoins(Block block) {
+  ValueJoins valueJoins(Block block) {
     return new ValueJoins(this, block, choices.blindRows());
   }
 
@@ -191,6 +182,23 @@ public final class PlanBuilder {
     T built = building.get();
     unplanned = outer;
     return built;
+  }
+
+  /**
+   * Builds one of the {@link Sides}. History must not hear of its steps, but the run must hear of
+   * its long lists, since a side is read whole and may be a hub.
+   */
+  <T> T asSide(Supplier<T> building) {
+    boolean outer = inPlannedSide;
+    inPlannedSide = announcesLists();
+    T built = unplanned(building);
+    inPlannedSide = outer;
+    return built;
+  }
+
+  /** Whether stores tell the run of a long list before they read it for what is being built. */
+  boolean announcesLists() {
+    return !unplanned || inPlannedSide;
   }
 
   /** Builds steps that are counted for nobody, since another part of the plan stands for them. */
@@ -324,7 +332,7 @@ public final class PlanBuilder {
     return new Plan.Sequence(List.of(new Plan.Stage(plan, counter, new int[0], Plan.Anchor.NONE)));
   }
 
-  private boolean isUncounted() {
+  boolean isUncounted() {
     return repeating || (unplanned && counting == Counting.FOR_HISTORY);
   }
 
@@ -333,11 +341,7 @@ public final class PlanBuilder {
     if (isUncounted()) {
       return Plan.Stage.UNCOUNTED;
     }
-    if (shipped == null) {
-      return item.id();
-    }
-    counted.add(item.id());
-    return counted.size() - 1;
+    return shipped == null ? item.id() : shipped.counter(item);
   }
 
   Plan remote(Block block, Part part, Site site, RowDemand demand, @Nullable Reduction reduction) {
@@ -362,139 +366,6 @@ public final class PlanBuilder {
     return Long.bitCount(site.stores()) > 1 && !demand.distinct() && !site.subjects().areDisjoint();
   }
 
-  /** Builds a part's fragment. With {@code mergesKeys}, keys come with the numbers of groups. */
-  Leaves.Dispatch dispatch(
-      Block block,
-      Part part,
-      Choices.Method method,
-      Site site,
-      RowDemand demand,
-      @Nullable Reduction reduction,
-      @Nullable CountedPages pages,
-      boolean mergesKeys) {
-    Item item = block.items().get(part.moves().getFirst().position());
-    Slots keys = Optimizer.keys(item, method, part.before().possible());
-    Slots settled = keys.and(part.before().certain());
-    Slots bindable = Slots.NONE;
-    List<Part> inner = part.inside(block, new Bound(settled, keys, keys.isEmpty()));
-    for (Choices.Move move : part.moves()) {
-      bindable = bindable.plus(block.items().get(move.position()).variables().possible());
-    }
-    boolean overlaps = overlaps(site, demand);
-    Slots outputs =
-        (overlaps ? bindable : bindable.and(demand.live().plus(part.before().possible())))
-            .minus(settled);
-
-    List<Leaves.Reducer> reducers =
-        method == Choices.Method.BIND && !unplanned && mayShipThirdLevel()
-            ? new ArrayList<>(
-                new Reducers(this, block, sources, choices.blindRows())
-                    .of(part, choices.blocks().get(block.id()), outputs))
-            : new ArrayList<>();
-    shipped = new BitSet();
-    counted.clear();
-    expectedBytes = 0;
-    Slots tested = site.subjects().needFilter() ? Slots.of(site.subject()) : Slots.NONE;
-    boolean groups = reduction != null && reduction.groups();
-    Slots read = outputs.plus(tested).plus(groups ? settled.and(demand.live()) : Slots.NONE);
-    RowDemand wanted =
-        pages != null || (groups && demand.counted())
-            ? RowDemand.counting(read)
-            : RowDemand.all(read, demand.distinct());
-    // The gateway counts a lone step's rows, unless they are reduced before they reach it.
-    Plan plan =
-        inner.size() == 1 && (reduction == null || counting == Counting.FOR_HISTORY)
-            ? items.plan(item, method, inner.getFirst().before(), wanted)
-            : stages(block, valueJoins(block).gather(inner), wanted);
-    if (reduction != null) {
-      SubqueryModifiers.expressions(reduction.modifier()).forEach(this::noted);
-    }
-    if (cutoffs.isInStore(block, part)
-        && !(reduction != null && reduction.modifier() instanceof Algebra.Order)) {
-      foreseen.add(block, part, Shortcut.CUTOFF_IN_STORE);
-      plan = cutoffs.inStore(block, part, plan, outputs);
-    }
-    reducers.replaceAll(reducer -> reducer.in(newParameter()));
-    for (Leaves.Reducer reducer : reducers) {
-      foreseen.add(block, part, Shortcut.FILTERED_IN_STORE);
-      Operand value = new Operand.Variable(reducer.slot());
-      plan =
-          followedBy(
-              plan, new Plan.Membership(value, reducer.parameter(), true, false), Slots.NONE);
-    }
-    if (site.subjects().needFilter()) {
-      plan = followedBy(plan, StarPlans.picking(site, newParameter()), tested.minus(outputs));
-    }
-    boolean distinct =
-        demand.distinct() && (mergesKeys || !outputs.containsAll(bindable.minus(settled)));
-    if (items.isInExists()
-        && reduction == null
-        && distinct
-        && outputs.isEmpty()
-        && !keys.isEmpty()
-        && inner.size() > 1) {
-      // The gateway could not stop the shard at each key's first match.
-      plan = exists(plan, slots++, true);
-    }
-
-    if (reduction != null) {
-      plan = reduction.inShard(plan, outputs, slots);
-      expect(reduction.modifier(), block, reduction.needed());
-      outputs = reduction.sent(outputs);
-      // A shard cannot be asked later whether a row is among its first, so repeats are dropped
-      // below.
-      distinct = !groups && (overlaps || demand.distinct());
-    }
-    if (pages != null) {
-      foreseen.add(block, part, Shortcut.COUNTED_PAGES);
-      plan = pages.inShard(plan, outputs, slots);
-      outputs = outputs.with(pages.weightSlot());
-    }
-    Fragment fragment =
-        new Fragment(
-            plan,
-            slots + 1,
-            counted.stream().mapToInt(Integer::intValue).toArray(),
-            requireNonNull(shipped).stream().toArray(),
-            keys.toArray(),
-            outputs.toArray(),
-            distinct,
-            expectedBytes,
-            mergesKeys,
-            mergesKeys ? MergedKeys.numbers(slots, merges.countSlot(demand)) : new int[0]);
-    shipped = null;
-    Pattern route = item.operation() instanceof Pattern pattern ? pattern : null;
-    return new Leaves.Dispatch(
-        fragment,
-        site.stores(),
-        route,
-        keySlot,
-        inner.size() == 1 || isUncounted() ? Plan.Stage.UNCOUNTED : item.id(),
-        demand.rows(),
-        demand.forgets(),
-        route == null || unplanned ? null : Lookup.of(item, route, keys),
-        site.subjects(),
-        List.copyOf(reducers));
-  }
-
-  private static Plan followedBy(Plan rows, Plan test, Slots dead) {
-    List<Plan.Stage> stages =
-        new ArrayList<>(rows instanceof Plan.Sequence(var own) ? own : List.of(uncounted(rows)));
-    stages.add(uncounted(test, dead.toArray()));
-    return new Plan.Sequence(stages);
-  }
-
-  /** A parameter of the fragment being built, after all that it has so far. */
-  private int newParameter() {
-    int index = requireNonNull(shipped).length();
-    noted(new Operand.Parameter(index));
-    return index;
-  }
-
-  void expect(Algebra modifier, Block body, long rows) {
-    expectedBytes = Math.max(expectedBytes, ShardMemory.bytes(modifier, body, rows, sources));
-  }
-
   /**
    * Whether a fragment is a lone pattern that leads from one node of a repeated path to the next.
    */
@@ -512,6 +383,36 @@ public final class PlanBuilder {
 
   Merges merges() {
     return merges;
+  }
+
+  /** Gives what builds the next fragment. */
+  FragmentBuilder newFragment() {
+    return new FragmentBuilder(this, choices, sources, items, cutoffs, keySlot);
+  }
+
+  /** Says that what is built from now on runs in a fragment, or for null at the gateway. */
+  void enter(@Nullable FragmentBuilder fragment) {
+    shipped = fragment;
+  }
+
+  /** Notes the memory that a modifier will need for so many rows, if it runs in a fragment. */
+  void expect(Algebra modifier, Block body, long rows) {
+    if (shipped != null) {
+      shipped.expect(modifier, body, rows);
+    }
+  }
+
+  boolean isUnplanned() {
+    return unplanned;
+  }
+
+  boolean countsForHistory() {
+    return counting == Counting.FOR_HISTORY;
+  }
+
+  /** The width of its batches so far. */
+  int slots() {
+    return slots;
   }
 
   int freshSlot() {
@@ -555,8 +456,7 @@ public final class PlanBuilder {
   /** Notes the parameters that a fragment will need. */
   Expression noted(Expression expression) {
     if (expression instanceof Operand.Parameter(int index) && shipped != null) {
-      SizeLimit.SENT_CONSTANTS.check(index + 1);
-      shipped.set(index);
+      shipped.needs(index);
     } else if (expression instanceof Expression.Call call) {
       call.arguments().forEach(this::noted);
     }

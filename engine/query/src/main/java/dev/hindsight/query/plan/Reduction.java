@@ -31,7 +31,7 @@ record Reduction(Algebra modifier, long needed, int spareSlot, int countSlot) {
         : SubqueryModifiers.apply(modifier, rows, needed);
   }
 
-  /** The same for rows that the gateway has joined in the shards' place. */
+  /** The reducing plan for rows that the gateway has joined in the shards' place. */
   Plan atGateway(Plan rows) {
     return modifier instanceof Algebra.Group(_, var keys, _)
         ? inShard(rows, Slots.of(keys), spareSlot)

@@ -45,7 +45,7 @@ record RemotePlans(
             ? CountedPages.of(builder, sources, block, part, demand, choices.blindRows())
             : null;
     Leaves.Dispatch dispatch =
-        builder.dispatch(block, part, method, site, demand, reduction, pages, false);
+        builder.newFragment().dispatch(block, part, method, site, demand, reduction, pages, false);
     boolean isStep = builder.mayShipThirdLevel() && builder.isStepOfWalk(dispatch.fragment());
     Plan sent =
         new Plan.External(
@@ -64,7 +64,9 @@ record RemotePlans(
     Slots kept = Slots.of(((Algebra.Group) reduction.modifier()).keys());
     return new Plan.External(
         leaves.merging(
-            builder.dispatch(block, part, Choices.Method.BIND, site, demand, reduction, null, true),
+            builder
+                .newFragment()
+                .dispatch(block, part, Choices.Method.BIND, site, demand, reduction, null, true),
             new Leaves.Merging(
                 part.mentioned(block).minus(kept).toArray(),
                 (_, groups, sink) -> sink.accept(groups),
@@ -73,7 +75,7 @@ record RemotePlans(
   }
 
   private Leaves.Dispatch by(Choices.Method method) {
-    return builder.dispatch(block, part, method, site, demand, null, null, false);
+    return builder.newFragment().dispatch(block, part, method, site, demand, null, null, false);
   }
 
   /** The methods by which a pattern may fetch lists, in place of sending whole keys. */
@@ -107,7 +109,9 @@ record RemotePlans(
             : new CountedPages(builder.freshSlot(), builder.merges().countSlot(demand));
     return new Plan.External(
         leaves.merging(
-            builder.dispatch(block, part, Choices.Method.BIND, site, demand, null, counts, true),
+            builder
+                .newFragment()
+                .dispatch(block, part, Choices.Method.BIND, site, demand, null, counts, true),
             MergedKeys.of(part, unread, counts, plain, choices.blindRows())));
   }
 }

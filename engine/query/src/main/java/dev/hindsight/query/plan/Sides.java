@@ -121,7 +121,7 @@ record Sides(PlanBuilder builder, Block block, Sources sources, int blindRows) {
     Slots joined = nothing.after(block, moves).certain().and(demand.live().plus(before.possible()));
     List<Choices.Move> alone = moves.stream().map(Choices.Move::withAllKeys).toList();
     Plan side =
-        builder.unplanned(
+        builder.asSide(
             () ->
                 builder.stages(
                     block, plain(alone, nothing), RowDemand.all(joined, demand.distinct())));

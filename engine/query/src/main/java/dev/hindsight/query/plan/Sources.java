@@ -49,7 +49,7 @@ public final class Sources {
     this(outline, catalog, allowed, acrossPatterns, Coverage.NONE);
   }
 
-  /** The same beside a serving copy. */
+  /** Finds the sources of a shape beside a serving copy. */
   public Sources(
       QueryBlocks outline,
       Catalog catalog,
@@ -108,7 +108,7 @@ public final class Sources {
     return known;
   }
 
-  /** Those of its stars that no proof covers yet. */
+  /** Its stars that no proof covers yet. */
   public List<Star> unprovenStars() {
     List<Star> known = unprovenStars;
     if (known == null) {
@@ -202,7 +202,7 @@ public final class Sources {
             || walk.checks(walk.closure().object())) {
           masks[item.id()] |= stores;
         }
-        // Nor does one that can start from a known node count as needing every predicate.
+        // A walk that can start from a known node does not count as needing every predicate.
         if (!(item.operation() instanceof Operation.Walk walk)
             || nested == walk.step()
             || (walk.checks(walk.closure().subject()) && walk.checks(walk.closure().object()))) {
@@ -235,7 +235,7 @@ public final class Sources {
     return masks[end.item] != before;
   }
 
-  /** Those of the patterns whose predicates are fixed. */
+  /** The variable ends of the patterns whose predicates are fixed. */
   private List<VariableEnd> variableEnds(List<Item> patterns) {
     List<VariableEnd> ends = new ArrayList<>(2 * patterns.size());
     for (Item item : patterns) {

@@ -100,7 +100,10 @@ final class SubqueryModifiers {
     };
   }
 
-  /** The same, for where the rows' reader holds no terms. A modifier that holds rows may spill. */
+  /**
+   * A modifier's plan for where the rows' reader holds no terms. A modifier that holds rows may
+   * spill.
+   */
   static Plan spilling(Plan modifier) {
     return modifier instanceof Plan.Group
             || modifier instanceof Plan.Order

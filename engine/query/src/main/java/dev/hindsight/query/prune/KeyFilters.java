@@ -11,7 +11,7 @@ import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.KeyHashes;
+import dev.hindsight.quads.KeyHashes;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.ArrayList;

@@ -56,7 +56,10 @@ public final class Detours {
 
   private static final double UNSCOUTED_GROWTH = 2;
 
-  /** The same while detours have saved more than scouts have cost since, as the next may too. */
+  /**
+   * The most that {@link #LEAST_UNSCOUTED} rises to while detours have saved more than scouts have
+   * cost since, as the next may too.
+   */
   private static final int MOST_UNSCOUTED_WHEN_WARY = 64;
 
   private static final double UNSCOUTED_GROWTH_WHEN_WARY = 1.1;

@@ -185,7 +185,10 @@ final class LongAnswer {
     return requireNonNull(dispatch.route()).places().contains(new Operand.Variable(slot));
   }
 
-  /** The same fragment with whole matches as its keys, which so asks whether a store holds them. */
+  /**
+   * This answer's fragment with whole matches as its keys, which so asks whether a store holds
+   * them.
+   */
   private RemoteOperator newChecker() {
     int[] whole =
         IntStream.concat(

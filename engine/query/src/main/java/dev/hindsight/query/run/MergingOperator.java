@@ -147,8 +147,7 @@ final class MergingOperator implements Operator {
     long pageBytes = run.pageBytes();
     try {
       List<List<Page>> pages =
-          Objects.requireNonNull(
-              remote.firstPages(run, sent, input.size(), remote.firstPageRows(run), _ -> false));
+          Objects.requireNonNull(remote.firstPages(run, sent, input.size(), 0, _ -> false));
       LongAnswer answer = new LongAnswer(run, remote, new TupleSet(0), sent, pages);
       boolean wanted = answer.read(found -> extend(run, groups, found, sink));
       // A fragment that is stopped early never says what it read.

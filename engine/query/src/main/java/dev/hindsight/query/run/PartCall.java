@@ -81,7 +81,7 @@ final class PartCall implements StoreCall {
     try {
       askShards();
     } finally {
-      run.closeWith(this);
+      run.calls().closeWith(this);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Release;
 import dev.hindsight.operators.Shortcut;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.ForeignFeatures;
 import dev.hindsight.query.Query;
@@ -23,7 +24,6 @@ import dev.hindsight.query.plan.Star;
 import dev.hindsight.query.prune.Colocations;
 import dev.hindsight.query.prune.KeyFilters;
 import dev.hindsight.query.prune.SourceProofs;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import io.netty.util.concurrent.EventExecutor;
@@ -165,7 +165,7 @@ public final class QueryEngine {
     return stats;
   }
 
-  /** The same for any run of a race. */
+  /** Runs a plan as any run of a race. */
   RunStats run(Query query, PreparedPlan plan, Budget budget, ResultSink sink, ListWatch watch) {
     PlanBuilder.Mode mode = modeOf(query);
     boolean mayReadCopy = query.transaction() == null;

@@ -12,6 +12,7 @@ import dev.hindsight.operators.Footprint;
 import dev.hindsight.operators.ShardRun;
 import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.fragment.Page;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
@@ -21,11 +22,9 @@ import dev.hindsight.query.plan.Work;
 import dev.hindsight.query.prune.Colocations;
 import dev.hindsight.query.prune.ShardRouter;
 import dev.hindsight.query.prune.SharedSubjects;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.wire.Computation;
 import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,9 +32,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One attempt at a query in a gateway: its open calls, and the work done for it. Its terms have the
- * ids of the serving copy, if it reads that, so rows from the copy and from stores join as they
- * are.
+ * One attempt at a query in a gateway: its limits, its memory and the work done for it. Its terms
+ * have the ids of the serving copy, if it reads that, so rows from the copy and from stores join as
+ * they are.
  */
 final class QueryRun extends ShardRun implements AutoCloseable {
 
@@ -47,15 +46,13 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   /** A result that streams forgets its terms each time that they take this much. */
   private static final long FORGET_BYTES = 8 << 20;
 
-  /** The same while operators remember nothing. So few stay in the processor's cache. */
+  /**
+   * A result that streams forgets its terms at this size while operators remember nothing. So few
+   * stay in the processor's cache.
+   */
   private static final long FORGET_TERMS_BYTES = 512 << 10;
 
   private static final int CROWDED_PAGE_ROWS = 2048;
-
-  /** More would wait at a replica for so long that it seemed dead. */
-  private static final int MOST_ASKED_AHEAD = 1024;
-
-  private static final int MOST_HEDGED_TOGETHER = 32;
 
   /** A round costs this much work, however quick the network is. */
   private static final int LEAST_WASTE_FOR_A_ROUND =
@@ -83,8 +80,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private final int slots;
   private final Budget budget;
   private final ResultSink sink;
+  private final RunCalls calls = new RunCalls();
 
-  private final List<StoreCall> calls = new ArrayList<>();
   private @Nullable ListWatch watch;
   private @Nullable Sources sources;
   private Colocations.Proofs proofs = Colocations.Proofs.NONE;
@@ -92,19 +89,16 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   /** Both branches of a star must divide the subjects alike, whatever is written meanwhile. */
   private Map<Long, SharedSubjects.Listing> listings = Map.of();
 
-  private final List<ShardCall> unsent = new ArrayList<>();
   private Work ofDetours = Work.NONE;
   private double limitMicros;
   private Computation computation = Computation.AT_HOME;
   private long reportedNanos;
 
-  private int openCalls;
   private long pageBytes;
 
   /** What it held when it first kept its tables, or 0. */
   private long tableBytes;
 
-  private boolean sentSinceWait;
   private boolean hasMoved;
   private final boolean isRetry;
   private boolean asksStores;
@@ -116,13 +110,6 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private long avoidedTables;
 
   private long resultRows;
-  private long requests;
-  private long rounds;
-  private long keys;
-  private long remoteProbes;
-  private long remoteEntries;
-  private long cells;
-  private long remoteRows;
   private long joinedRows;
 
   QueryRun(
@@ -224,6 +211,10 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     return federation;
   }
 
+  RunCalls calls() {
+    return calls;
+  }
+
   Query query() {
     return query;
   }
@@ -250,7 +241,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   @Override
   protected void breathe() {
     checkLimits();
-    sendRound();
+    calls.sendRound();
     if (!computation.isAway()) {
       worked(0);
     } else if (Fiber.chargedNanos() - reportedNanos > NANOS_BETWEEN_REPORTS) {
@@ -265,25 +256,6 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   private void worked(long remoteNanos) {
     if (query.congestion().worked(remoteNanos)) {
       disturbed();
-    }
-  }
-
-  /** Requests wait for this, so that their replicas can be chosen together. */
-  void sendRound() {
-    unsent.removeIf(ShardCall::isFinished);
-    if (!unsent.isEmpty()) {
-      ShardCall.start(unsent);
-      unsent.clear();
-    }
-  }
-
-  /** One late reply has been hedged, and others that left with it may be as late. */
-  void hedgeLateCalls(long now) {
-    for (StoreCall call :
-        calls.subList(Math.max(0, calls.size() - MOST_HEDGED_TOGETHER), calls.size())) {
-      if (call instanceof ShardCall own) {
-        own.hedgeIfLate(now);
-      }
     }
   }
 
@@ -365,23 +337,6 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     return bytesHeld() < 2 * tableBytes;
   }
 
-  /** Notes a call, to be sent with its round and closed with the run. */
-  void opened(ShardCall call, Shard shard, long keyTerms) {
-    if (calls.size() >= 256 && Integer.bitCount(calls.size()) == 1) {
-      calls.removeIf(StoreCall::isFinished);
-    }
-    calls.add(call);
-    unsent.add(call);
-    openCalls++;
-    reads(shard);
-    keys += keyTerms;
-  }
-
-  /** Notes a call that sends nothing of its own. */
-  void closeWith(StoreCall call) {
-    calls.add(call);
-  }
-
   /** Where the keys of some shards go. */
   List<Destination> destinations(List<ShardRouter.Target> targets) {
     return federation.selector().view().parts().destinations(this, targets);
@@ -410,17 +365,8 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     }
   }
 
-  void callEnded() {
-    openCalls--;
-  }
-
   void reads(Shard shard) {
     stores |= 1L << shard.store();
-  }
-
-  void requested() {
-    requests++;
-    sentSinceWait = true;
   }
 
   /** Whether an earlier run of its query was cut short. */
@@ -428,23 +374,9 @@ final class QueryRun extends ShardRun implements AutoCloseable {
     return isRetry;
   }
 
-  boolean mayAskAhead() {
-    return openCalls < MOST_ASKED_AHEAD;
-  }
-
-  /** Notes that the run needs a reply, whether or not it has come yet. */
-  void needsReply() {
-    sendRound();
-    rounds += sentSinceWait ? 1 : 0;
-    sentSinceWait = false;
-  }
-
   void received(Page page, int width) {
     worked(page.nanos());
-    remoteProbes += page.probes();
-    remoteEntries += page.entries();
-    remoteRows += page.passed();
-    cells += (long) page.rows() * Math.max(1, width);
+    calls.received(page, width);
   }
 
   /** How many index entries a replica may read for a look-up before it tells of them. */
@@ -461,7 +393,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
 
   /** The index entries read so far, with those of detours. */
   long entriesRead() {
-    return entries() + remoteEntries + ofDetours.entries();
+    return entries() + calls.entries() + ofDetours.entries();
   }
 
   Sources sources() {
@@ -557,15 +489,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   }
 
   Work work() {
-    return new Work(
-            requests,
-            rounds,
-            keys,
-            probes() + remoteProbes,
-            entries() + remoteEntries,
-            cells,
-            rowsPassed() + remoteRows)
-        .plus(ofDetours);
+    return calls.workWith(probes(), entries(), rowsPassed()).plus(ofDetours);
   }
 
   RunStats stats(boolean finished) {
@@ -583,7 +507,7 @@ final class QueryRun extends ShardRun implements AutoCloseable {
   @Override
   public void close() {
     releaseMemory();
-    calls.forEach(StoreCall::close);
+    calls.close();
     releaseStrangers();
     view().close();
   }

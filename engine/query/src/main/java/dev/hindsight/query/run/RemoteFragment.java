@@ -113,6 +113,7 @@ final class RemoteFragment {
               run.query().deadline().remainingMillis(),
               run.nowMillis(),
               footprint != null,
+              inColumns && Fiber.hasComputedMuch(),
               Fiber.isLong() ? Fiber.clientNumber() : 0),
           fragment,
           form(inColumns),
@@ -156,39 +157,44 @@ final class RemoteFragment {
    * Reads until every answer has ended or proved long. Replicas cut pages by time as well as by
    * size, so a short answer may take many. They are asked for in turn, so that all shards work.
    *
-   * @param full the rows from one shard that make an answer long
+   * @param mostRows once all answers together have so many, any that has filled a page is long
    * @return null if too many entries are announced
    */
   @Nullable List<List<Page>> firstPages(
-      QueryRun run, List<Sent> calls, int keyCount, int full, LongPredicate tooLong) {
+      QueryRun run, List<Sent> calls, int keyCount, int mostRows, LongPredicate tooLong) {
     int pageRows = firstPageRows(run);
-    // With this many rows in hand from one shard, slower ones are waited for only briefly.
-    int enough = dispatch.pageRows() == Long.MAX_VALUE ? full : 1;
+    boolean isLimited = dispatch.pageRows() != Long.MAX_VALUE;
     List<List<Page>> pages = new ArrayList<>(calls.size());
     calls.forEach(_ -> pages.add(new ArrayList<>(1)));
     int[] rows = new int[calls.size()];
     long[] bytes = new long[calls.size()];
-    int fullest = 0;
+    boolean[] isOpen = new boolean[calls.size()];
+    Arrays.fill(isOpen, true);
+    long allRows = 0;
+    // With enough rows in hand from one shard, slower ones are waited for only briefly.
+    boolean hasEnough = false;
     boolean more = true;
-    for (int turn = 0; more && (turn < BRIEF_TURNS || fullest < enough); turn++) {
+    for (int turn = 0; more && (turn < BRIEF_TURNS || !hasEnough); turn++) {
       more = false;
       long announced = 0;
       long read = 0;
       for (int i = 0; i < rows.length; i++) {
-        if (turn == 0 || (rows[i] < full && !pages.get(i).getLast().isLast())) {
+        if (isOpen[i]) {
           Page page = nextPage(run, calls.get(i), pageRows);
           pages.get(i).add(page);
           run.holdPages(run.pageBytes() + page.bytes());
           bytes[i] += page.bytes();
-          rows[i] = bytes[i] < LONG_ANSWER_BYTES ? rows[i] + page.rows() : full;
-          fullest = Math.max(fullest, rows[i]);
+          rows[i] += page.rows();
+          allRows += page.rows();
+          boolean isLong =
+              bytes[i] >= LONG_ANSWER_BYTES || (rows[i] >= pageRows && allRows >= mostRows);
+          hasEnough |= isLong || (isLimited && rows[i] > 0);
           announced += page.announced();
           read += page.announced() == 0 ? page.entries() : 0;
-          if (rows[i] < full && !page.isLast()) {
-            more = true;
-            if (page.announced() == 0) {
-              calls.get(i).call.readAhead(pageRows);
-            }
+          isOpen[i] = !isLong && !page.isLast();
+          more |= isOpen[i];
+          if (isOpen[i] && page.announced() == 0) {
+            calls.get(i).call.readAhead(pageRows);
           }
         }
       }
@@ -201,7 +207,7 @@ final class RemoteFragment {
               new LongList(dispatch.lookup(), fragment.items(), keyCount, announced + read));
         }
         for (int i = 0; i < rows.length; i++) {
-          if (rows[i] < full) {
+          if (isOpen[i]) {
             calls.get(i).call.readAhead(pageRows);
           }
         }

@@ -84,7 +84,7 @@ final class RemoteOperator implements Operator {
   @Override
   public void prefetch(Run run, Batch input) {
     QueryRun query = (QueryRun) run;
-    if (query.mayAskAhead()) {
+    if (query.calls().mayAskAhead()) {
       ask(query, memory(query), input, -1L, true, query.shortList());
     }
   }
@@ -126,7 +126,7 @@ final class RemoteOperator implements Operator {
                 run,
                 memory.pending,
                 Math.max(1, memory.unreadKeys),
-                longRows(run, input, memory.pending.size()),
+                longRows(run, input),
                 announced -> announced > mostEntries);
         if (pages == null || !areComplete(pages)) {
           discard(run);
@@ -209,11 +209,7 @@ final class RemoteOperator implements Operator {
                     && Arrays.stream(numbers).distinct().count() < memory.unreadKeys);
     List<List<Page>> pages =
         remote.firstPages(
-            run,
-            pending,
-            Math.max(1, memory.unreadKeys),
-            longRows(run, input, pending.size()),
-            tooLong);
+            run, pending, Math.max(1, memory.unreadKeys), longRows(run, input), tooLong);
     if (pages == null) {
       discard(run);
       return otherwise == this
@@ -246,17 +242,15 @@ final class RemoteOperator implements Operator {
     return memory.rows.join(run, input, numbers, fragment.outputs(), counting);
   }
 
-  /**
-   * The rows from each of some shards past which an answer is joined as it comes, and forgotten.
-   */
-  private int longRows(QueryRun run, Batch input, int shards) {
+  /** The rows from all shards past which an answer is joined as it comes, and forgotten. */
+  private int longRows(QueryRun run, Batch input) {
     int most = MOST_REMEMBERED * run.batchRows();
     boolean mayWait =
         !dispatch.forgets()
             && dispatch.pageRows() == Long.MAX_VALUE
             && run.firstMatches(input) == null
             && run.hasRoomToSpare(JoinTable.bytes(remote.tableSlots.length, most));
-    return Math.max(remote.firstPageRows(run), mayWait ? most / shards : 0);
+    return mayWait ? most : 0;
   }
 
   private Memory memory(QueryRun run) {

@@ -13,8 +13,9 @@ final class RemoteSampling {
   private static final double MARGIN = 1.3;
 
   /**
-   * The same where even the best order costs so many look-ups. Scouts know nothing of the filters,
-   * merges and aggregates that stores apply to such a plan, and each of those may halve its cost.
+   * The {@link #MARGIN} where even the best order costs so many look-ups. Scouts know nothing of
+   * the filters, merges and aggregates that stores apply to such a plan, and each of those may
+   * halve its cost.
    */
   private static final double HEAVY_MARGIN = 3;
 
@@ -54,7 +55,7 @@ final class RemoteSampling {
     met(block.choices(), planned, list);
   }
 
-  /** The same for a run in another order. */
+  /** Hears of a list that a run in another order has met. */
   void met(Choices plan, int[] order, LongList list) {
     if (block.method(plan, list.lookup().item()) != Choices.Method.BIND) {
       return; // A list that is fetched to check rows against adds no rows.

@@ -115,7 +115,7 @@ final class RemoteService {
     return read(asked, limit, hasGrown, deadline, sink);
   }
 
-  /** The same for all solutions, to a sink that cannot give them back. */
+  /** Passes on all solutions, to a sink that cannot give them back. */
   End stream(long limit, Deadline deadline, Sink sink) {
     return read(ServiceKeys.NONE, limit, true, deadline, sink);
   }

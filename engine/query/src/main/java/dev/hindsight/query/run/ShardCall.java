@@ -100,13 +100,14 @@ final class ShardCall implements StoreCall {
     if (!Fiber.isLong()) {
       if (run.query()
           .congestion()
-          .asks(storeName(), run::sendRound, refusal -> policy.explain(this, refusal))) {
+          .asks(storeName(), run.calls()::sendRound, refusal -> policy.explain(this, refusal))) {
         run.disturbed();
       }
       asking = true;
     }
-    run.opened(this, shard, keyTerms);
-    run.requested();
+    run.calls().opened(this, keyTerms);
+    run.reads(shard);
+    run.calls().requested();
   }
 
   static ShardCall onReplicas(
@@ -152,7 +153,7 @@ final class ShardCall implements StoreCall {
   @Override
   public void readAhead(int rows) {
     if (cursor != 0) {
-      run.requested();
+      run.calls().requested();
       byte[] next = FragmentRequests.next(cursor, rows);
       cursor = 0;
       send(chosen, false, next, Time.nanos());
@@ -162,7 +163,7 @@ final class ShardCall implements StoreCall {
   @Override
   public Page page(int rows) {
     readAhead(rows);
-    run.needsReply();
+    run.calls().needsReply();
     if (chosen >= 0) {
       wantedNanos = Time.nanos();
     }
@@ -191,7 +192,7 @@ final class ShardCall implements StoreCall {
       if (now - sentNanos >= patience) {
         sentNanos = now;
         hedge(now, patience);
-        run.hedgeLateCalls(now);
+        run.calls().hedgeLateCalls(now);
         continue;
       }
       waitForAny(Math.min(patience - (now - sentNanos), mayWait));
@@ -245,7 +246,7 @@ final class ShardCall implements StoreCall {
       finished = true;
       heard();
       arrived.close();
-      run.callEnded();
+      run.calls().callEnded();
     }
   }
 
@@ -282,7 +283,7 @@ final class ShardCall implements StoreCall {
         chosen < 0
             || (restarts < CallPolicy.MOST_RESTARTS / 2
                 && requireNonNull(delivered).isComplete()
-                && node(chosen).silenceNanos(now) > patience / 2);
+                && isStalled(node(chosen), now, patience));
     if (!worthIt) {
       return;
     }
@@ -292,6 +293,12 @@ final class ShardCall implements StoreCall {
     } else {
       policy.cannotHedge(this, now);
     }
+  }
+
+  /** This process is running, so its own replica is most likely only waiting for its turn. */
+  private static boolean isStalled(NodeState node, long now, long patience) {
+    return node.silenceNanos(now)
+        > (node.isSelf ? Math.max(patience, OVERDUE_NANOS) : patience) / 2;
   }
 
   /** For a call that nothing waits for yet. It asks a second node if the first is late. */

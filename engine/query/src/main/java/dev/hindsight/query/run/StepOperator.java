@@ -82,7 +82,7 @@ final class StepOperator implements Operator {
   public void prefetch(Run run, Batch input) {
     QueryRun query = (QueryRun) run;
     Memory memory = run.local(this, Memory::new);
-    if (memory.pending == null && query.mayAskAhead()) {
+    if (memory.pending == null && query.calls().mayAskAhead()) {
       Batch rest = unknown(memory, input);
       if (rest.size() > 0 && !ask(query, memory, rest)) {
         plain.prefetch(run, rest);

@@ -39,8 +39,8 @@ final class TypicalTime {
   }
 
   /**
-   * The same for a yardstick of others. On a slow network, a node that has seldom been asked would
-   * otherwise make all the rest look slow. Infinite if there has been no answer.
+   * The typical time as a yardstick of others. On a slow network, a node that has seldom been asked
+   * would otherwise make all the rest look slow. Infinite if there has been no answer.
    */
   double atLeastQuickest() {
     return answers == 0 ? Double.POSITIVE_INFINITY : Math.max(nanos, (double) quickestNanos);

@@ -262,6 +262,7 @@ class LostReplicaTest implements Network {
             old.millisLeft(),
             old.nowMillis(),
             old.footprint(),
+            old.computedMuch(),
             old.longClient());
     byte[] head = header.write(new Encoder()).toBytes();
     return ByteBuffer.allocate(head.length + request.length - start)

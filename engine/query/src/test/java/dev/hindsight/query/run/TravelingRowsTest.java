@@ -55,7 +55,7 @@ class TravelingRowsTest {
         String node, Service service, byte[] request, long timeoutMillis) {
       return stores
           .call(node, service, request, timeoutMillis)
-          .whenComplete((page, _) -> bytes.addAndGet(page.length));
+          .whenComplete((page, _) -> bytes.addAndGet(page == null ? 0 : page.length));
     }
 
     @Override
@@ -178,6 +178,8 @@ class TravelingRowsTest {
     try (TestFederation stores = new TestFederation(folder, 1)) {
       stores.insert(0, all(3000, it -> quad(0, "a-report-with-the-number-" + it, "p", "o")));
       stores.flush();
+      // After a stall a second replica would be asked too, and the text be counted twice.
+      stores.kill("s0-b");
       Meter meter = new Meter(stores, new AtomicLong());
 
       List<List<Term>> rows =

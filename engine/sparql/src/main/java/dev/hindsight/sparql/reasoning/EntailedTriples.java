@@ -102,7 +102,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
     return role.property().equals(schema.type().property()) && schema.entailsClasses();
   }
 
-  /** The same as a step of a walk, which may lead from a literal. */
+  /** A role's triples as a step of a walk, which may lead from a literal. */
   private List<Algebra> step(Operand from, Role role, Operand to, boolean withClasses) {
     Operand subject = role.inverted() ? to : from;
     Operand object = role.inverted() ? from : to;

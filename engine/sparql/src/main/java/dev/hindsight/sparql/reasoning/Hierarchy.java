@@ -44,7 +44,7 @@ final class Hierarchy<T extends Comparable<T>> {
     return below(member, Integer.MAX_VALUE);
   }
 
-  /** The same, or any of them that are more than {@code most}. */
+  /** A member and all below it. Once they are more than {@code most}, the rest may be left out. */
   List<T> below(T member, int most) {
     return reached(List.of(member), children, most);
   }

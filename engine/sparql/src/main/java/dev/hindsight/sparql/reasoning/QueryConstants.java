@@ -53,7 +53,7 @@ final class QueryConstants {
     return !identity.isEmpty() && (call.function().equals("iri") || call.function().equals("uri"));
   }
 
-  /** The same for any part of an expression. */
+  /** Whether any part of an expression may give an alias. */
   boolean computesIri(Expression expression) {
     return expression instanceof Expression.Call call
         && (mayComputeAlias(call) || call.arguments().stream().anyMatch(this::computesIri));

@@ -167,7 +167,7 @@ public final class Schema {
     return !classes.isEmpty() || !domains.isEmpty();
   }
 
-  /** The same for one class. */
+  /** Whether anything can have this class with no triple that says so. */
   boolean entails(Term ofClass) {
     return classes.hasChildren(ofClass) || rolesByDomain.containsKey(ofClass);
   }

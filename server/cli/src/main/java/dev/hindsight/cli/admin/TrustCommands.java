@@ -26,7 +26,7 @@ final class TrustCommands {
   @Command(
       name = "set",
       description = {
-        "Change settings. Origins, addresses, proxies and sign-on change at once on every gateway.",
+        "Change settings. Origins, addresses, proxies, sign-on and clients' limits change at once.",
         "An option takes the place of its former values, and '' clears them."
       })
   static final class Set extends ChangeCommand {
@@ -54,7 +54,8 @@ final class TrustCommands {
         System.out.println("Reasoning follows this schema from the next query on.");
       }
       Settings next = cluster.config().settings();
-      System.out.println("Every gateway follows these origins, addresses, proxies and sign-on.");
+      System.out.println(
+          "Every gateway has the present origins, addresses, proxies, sign-on and clients' limits.");
       if (!next.balancers().equals(former.balancers()) && !cluster.isLocal()) {
         renew(cluster, cluster.config().namesWith(Role.GATEWAY));
       } else if (needRestart) {

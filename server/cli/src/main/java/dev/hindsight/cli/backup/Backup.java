@@ -141,7 +141,7 @@ record Backup(
     return stores(listing(client), only);
   }
 
-  /** The same from its answer. */
+  /** What an answer of {@code /stores} says of one store, or for null of all, by name. */
   static Map<String, JsonNode> stores(JsonNode listing, @Nullable String only) {
     Usage.require(
         only != null || listing.path("all").asBoolean(),
@@ -256,14 +256,15 @@ record Backup(
     return others;
   }
 
-  Backup withBytes(long length) {
+  /** This, as the manifest of a file of data with this length. */
+  Backup asBase(long millis, Map<Long, Long> presentEras, long length) {
     return new Backup(
         format,
         version,
-        time,
+        Instant.ofEpochMilli(millis).toString(),
         length,
         store,
-        eras,
+        presentEras,
         graphs,
         prefixes,
         keys,
@@ -273,7 +274,7 @@ record Backup(
         expired);
   }
 
-  /** The same for a later version. */
+  /** This manifest for a later version. */
   Backup at(
       long later,
       Homes homes,

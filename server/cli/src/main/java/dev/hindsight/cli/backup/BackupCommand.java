@@ -38,6 +38,13 @@ public final class BackupCommand implements Callable<Integer> {
   boolean follow;
 
   @Option(
+      names = "--keep",
+      paramLabel = "SPAN",
+      description =
+          "Keep what restores the last SPAN, such as 30d or 12h, and delete older parts. Default: all.")
+  @Nullable String keep;
+
+  @Option(
       names = "--verify",
       description =
           "Only read the whole backup, with no cluster, and fail if any of it would not restore.")
@@ -47,12 +54,18 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     BackupFolder folder = new BackupFolder(path);
     if (verify) {
-      Usage.require(!follow && store == null, "--verify goes with neither --follow nor --store");
-      Verification.run(folder);
+      Usage.require(
+          !follow && store == null && keep == null,
+          "--verify goes with none of --follow, --store and --keep");
+      try (Closeable _ = folder.readers().share()) {
+        Verification.run(folder);
+      }
       return 0;
     }
+    Duration window = keep == null ? null : windowOf(keep);
     try (GatewayClient client = gateway.connect();
         Closeable _ = folder.lock();
+        Retention retention = window == null ? null : new Retention(path, window);
         Saver saver =
             new Saver(
                 client.givingUpAfter(follow ? FOLLOWING_SILENCE : Saver.LONG_SILENCE),
@@ -63,13 +76,29 @@ public final class BackupCommand implements Callable<Integer> {
         Following.run(
             () -> {
               saver.saveRound();
+              if (retention != null) {
+                saver.trimMeanwhile(retention);
+              }
               return true;
             },
             Transfers::mayPass);
-      } else if (Transfers.withRetries("Starting again", saver::saveOnce)) {
+        return 0;
+      }
+      if (Transfers.withRetries("Starting again", saver::saveOnce)) {
         System.out.printf("Added the changes: %s has %s.%n", folder, folder.newest().span());
+      }
+      if (retention != null) {
+        saver.trim(retention);
       }
     }
     return 0;
+  }
+
+  /** A bare number, or an "m" that was meant as months, would delete far more than was intended. */
+  private static Duration windowOf(String span) {
+    Usage.require(
+        span.matches("[1-9][0-9]{0,4}[dhs]"),
+        "--keep takes whole days, hours or seconds, such as 30d or 12h");
+    return Duration.parse((span.endsWith("d") ? "P" : "PT") + span);
   }
 }

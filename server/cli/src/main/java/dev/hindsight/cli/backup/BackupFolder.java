@@ -8,6 +8,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
@@ -23,13 +24,16 @@ import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link Chain}s of one cluster. The first is the folder itself, and each gap begins another in
- * {@code base-2}, {@code base-3} and so on.
+ * The {@link Chain}s of one cluster. The first is the folder itself, and each gap or {@link
+ * SyntheticBase} begins another in {@code base-2}, {@code base-3} and so on.
  */
 final class BackupFolder {
   private static final String LOCK = "lock";
 
   private static final String BASE = "base-";
+
+  /** This empty file takes a chain out of the backup in one step, before its files go. */
+  private static final String EXPIRED = "expired";
 
   private final Path folder;
   private final Map<Path, Known> known = new HashMap<>();
@@ -56,7 +60,13 @@ final class BackupFolder {
 
   /** One that has changes was finished once, whatever it has lost since. */
   private static boolean wasFinished(Path place) {
-    return Files.exists(place.resolve(Backup.SUMS)) || Files.exists(Chain.changesIn(place));
+    // The mark goes last, so it is looked for first.
+    return !isExpired(place)
+        && (Files.exists(place.resolve(Backup.SUMS)) || Files.exists(Chain.changesIn(place)));
+  }
+
+  private static boolean isExpired(Path place) {
+    return Files.exists(place.resolve(EXPIRED));
   }
 
   boolean isNew() throws IOException {
@@ -166,9 +176,52 @@ final class BackupFolder {
   /** Where the next base goes. An unfinished one may be there. */
   Path nextPlace() throws IOException {
     Map.Entry<Integer, Path> last = places().lastEntry();
-    return wasFinished(last.getValue())
+    return wasFinished(last.getValue()) || isExpired(last.getValue())
         ? folder.resolve(BASE + (last.getKey() + 1))
         : last.getValue();
+  }
+
+  /** Where a chain is put together, out of readers' sight. */
+  Path staging() {
+    return folder.resolve("merging");
+  }
+
+  /** Makes that chain the newest, in one step, and gives its place. */
+  Path adoptStaged() throws IOException {
+    Path place = nextPlace();
+    Folders.delete(place);
+    Files.move(staging(), place, StandardCopyOption.ATOMIC_MOVE);
+    Folders.sync(folder);
+    return place;
+  }
+
+  ReadersLock readers() {
+    return new ReadersLock(folder.resolve("readers"));
+  }
+
+  void expire(List<Path> places) throws IOException {
+    for (Path place : places) {
+      openPrivate(place.resolve(EXPIRED)).close();
+      Folders.sync(place);
+      known.remove(place);
+    }
+  }
+
+  /** Deletes the files of expired chains, and no others. It can be cut off and run again. */
+  void deleteExpired() throws IOException {
+    for (Path place : places().values()) {
+      if (isExpired(place)) {
+        Folders.delete(Chain.changesIn(place));
+        for (String name : List.of(Backup.SUMS, Backup.MANIFEST, Backup.DATA)) {
+          Files.deleteIfExists(place.resolve(name));
+        }
+        Folders.sync(place);
+        Files.delete(place.resolve(EXPIRED));
+        if (Folders.list(place).isEmpty()) {
+          Files.delete(place);
+        }
+      }
+    }
   }
 
   /** How much of an unfinished base has been written. */

@@ -82,7 +82,7 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
         description.cancel(true);
       }
     }
-    return manifest.withBytes(Files.size(data));
+    return manifest.asBase(manifest.millis(), manifest.eras(), Files.size(data));
   }
 
   private static Backup resultOf(Future<Backup> description) throws IOException {

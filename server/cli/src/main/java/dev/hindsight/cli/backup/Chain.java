@@ -104,10 +104,14 @@ record Chain(Path folder, Backup base) {
   void verify() throws IOException {
     Backup.read(folder);
     Backup.checkedData(folder);
+    verifyChanges();
+  }
+
+  void verifyChanges() throws IOException {
     verifyChangesAfter(base.version());
   }
 
-  /** The same for the last file of changes, which is what a standby needs next. */
+  /** Verifies the last file of changes, which is what a standby needs next. */
   void verifyLastFile() throws IOException {
     verifyChangesAfter(head().file());
   }

@@ -118,10 +118,6 @@ record Origin(
         .toList();
   }
 
-  boolean hasSettings() {
-    return !graphBases.isEmpty() || !noCopy.isEmpty();
-  }
-
   /** Has another cluster's paths reach the same graphs. */
   void giveGraphBases(GatewayClient client) throws IOException {
     give(client, "base", graphBases, withoutQueries(client).graphBases);

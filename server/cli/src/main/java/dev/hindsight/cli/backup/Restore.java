@@ -27,30 +27,10 @@ import org.jspecify.annotations.Nullable;
  * The steps of a restore.
  *
  * @param store the one that is replaced, or null for all
- * @param earlier whether the gateway is of release 0.4.0, as one may be amid an upgrade
  */
-record Restore(GatewayClient client, @Nullable String store, Progress progress, boolean earlier) {
-  /** For a standby. */
-  Restore(GatewayClient client, @Nullable String store, Progress progress) {
-    this(client, store, progress, false);
-  }
-
+record Restore(GatewayClient client, @Nullable String store, Progress progress) {
   /** A packed file to load. */
   record Data(Upload.Part file, long bytes) {}
-
-  /**
-   * The origin whose settings are to be given, if any. An earlier gateway neither lists nor takes
-   * them, which is no loss to the cluster that they came from.
-   */
-  @Nullable Origin toGive(@Nullable Origin origin, boolean ownBackup) {
-    if (!earlier || origin == null) {
-      return origin;
-    }
-    Usage.require(
-        ownBackup || !origin.hasSettings(),
-        "the gateway is of release 0.4.0, and cannot take the graph bases and --no-copy settings of another cluster's backup. Nothing was changed; upgrade it, or give --url a gateway that is upgraded");
-    return null;
-  }
 
   /** Gives the names of the cluster's stores. */
   Set<String> requireStores(Collection<String> saved) throws IOException {
@@ -150,18 +130,13 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress, 
    * After the data, since a key without its write would have a repeat acknowledged and not applied.
    */
   void keys(Backup backup) throws IOException {
-    // The ledger of an earlier gateway keeps none.
-    if (!earlier) {
-      ifAllowed("expired idempotency keys", () -> post("/keys/expired", backup.expired()));
-    }
+    ifAllowed("expired idempotency keys", () -> post("/keys/expired", backup.expired()));
     if (store == null) {
       postSalts(backup.salts());
       // All at first, in the order of their age. The key of a write to several stores gets those at
-      // once, since its repeat is refused while it has only some. An earlier gateway takes only
-      // one.
+      // once, since its repeat is refused while it has only some.
       post(backup.keys(), List.of());
-      Map<List<String>, byte[]> shared = earlier ? Map.of() : backup.sharedKeys();
-      for (Map.Entry<List<String>, byte[]> group : shared.entrySet()) {
+      for (Map.Entry<List<String>, byte[]> group : backup.sharedKeys().entrySet()) {
         post(group.getValue(), group.getKey());
       }
       for (String each : backup.keysOf().keySet()) {

@@ -6,6 +6,7 @@ import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Progress;
 import dev.hindsight.gateway.write.Rewinds;
 import dev.hindsight.node.config.Usage;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -60,21 +61,26 @@ public final class RestoreCommand implements Callable<Integer> {
         !follow || (store == null && to == null), "--follow goes with neither --store nor --to");
     BackupFolder folder = new BackupFolder(path);
     if (list) {
-      folder.spans().forEach(System.out::println);
+      try (Closeable _ = folder.readers().share()) {
+        folder.spans().forEach(System.out::println);
+      }
       return folder.newest().hasHead() ? 0 : 1;
     }
     try (GatewayClient client = gateway.connect()) {
       if (follow) {
         new Follower(client.givingUpAfter(StandbyClient.FIRST_SILENCE), folder).follow();
       } else {
-        try (SavedVersion saved = chosen(folder);
+        try (Closeable _ = folder.readers().share();
+            SavedVersion saved = chosen(folder);
             Progress progress = new Progress()) {
           requireStoreIn(saved.manifest(), folder);
           JsonNode listing = BaseBackup.listing(client);
+          Usage.require(
+              listing.has("graphBases"),
+              "the gateway is of a release before 0.5.0, and nothing was changed; restore with its own command, or upgrade it");
           long shared = saved.lastVersionSharedWith(Backup.eras(listing));
-          Restore restore =
-              new Restore(rewinding(client, shared), store, progress, !listing.has("graphBases"));
-          Origin origin = restore.toGive(folder.origin(), shared > 0);
+          Restore restore = new Restore(rewinding(client, shared), store, progress);
+          Origin origin = folder.origin();
           restore(restore, saved, origin);
           if (origin != null) {
             giveSources(client, origin.sources(), saved.manifest());
@@ -99,7 +105,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private SavedVersion chosen(BackupFolder folder) throws IOException {
+  SavedVersion chosen(BackupFolder folder) throws IOException {
     if (to == null) {
       Chain newest = folder.newest();
       return new SavedVersion(newest, newest.head().through(), Instant.MAX);

@@ -22,7 +22,7 @@ import java.util.TreeMap;
 record SavedSources(Map<String, String> orders) {
   static final SavedSources NONE = new SavedSources(Map.of());
 
-  /** Those of the stores that the client may read, in a cluster of this level. */
+  /** The sources of the stores that the client may read, in a cluster of this level. */
   static SavedSources of(GatewayClient client, int level) {
     if (level < FollowedStores.LEVEL) {
       return NONE;

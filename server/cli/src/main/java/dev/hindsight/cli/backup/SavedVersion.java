@@ -37,6 +37,7 @@ final class SavedVersion implements AutoCloseable {
 
   private final Slice row = new Slice();
   private long count;
+  private long writtenMillis;
 
   /** The last version up to one that was committed by some time. It checks all that it needs. */
   SavedVersion(Chain chain, long through, Instant latest) throws IOException {
@@ -76,6 +77,7 @@ final class SavedVersion implements AutoCloseable {
               }
             });
     cut.confirm(reader, version);
+    writtenMillis = cut.lastMillis();
     return version == chain.base().version() ? chain.base() : editor.at(version);
   }
 
@@ -90,6 +92,11 @@ final class SavedVersion implements AutoCloseable {
 
   Backup manifest() {
     return manifest;
+  }
+
+  /** The date of its last write, or 0 if it is the base. */
+  long writtenMillis() {
+    return writtenMillis;
   }
 
   /** Up to which version a cluster with these eras has had the same writes; 0 for another one. */

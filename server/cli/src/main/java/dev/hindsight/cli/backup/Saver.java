@@ -3,6 +3,7 @@ package dev.hindsight.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.ChangesAnswer;
 import dev.hindsight.cli.client.GatewayClient;
+import dev.hindsight.cli.client.Transfers;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Time;
@@ -49,6 +50,7 @@ final class Saver implements AutoCloseable {
   private GatewayClient reader;
 
   private boolean follows;
+  private @Nullable String name;
 
   /** Of one store, or for null of all. */
   Saver(GatewayClient client, BackupFolder folder, @Nullable String store) {
@@ -78,6 +80,25 @@ final class Saver implements AutoCloseable {
       folder.note(Origin.of(client));
     }
     roundsSinceOrigin = rounds % ROUNDS_AN_ORIGIN + 1;
+  }
+
+  /** After a round, has the backup trimmed in the background. */
+  void trimMeanwhile(Retention retention) {
+    if (writer != null && retention.afterRound(writer)) {
+      close();
+    }
+  }
+
+  /** After {@link #saveOnce}, trims the backup and waits for that. */
+  void trim(Retention retention) throws IOException {
+    Chain chain = folder.newest();
+    SyntheticBase base = retention.prepare(chain, chain.head(), Time.epochMillis());
+    if (base != null) {
+      Transfers.withRetries("Asking again", () -> save(_ -> {}));
+      if (writer != null && retention.adopt(base, writer)) {
+        close();
+      }
+    }
   }
 
   private boolean save(IOConsumer<Chain> check) throws IOException {
@@ -115,10 +136,13 @@ final class Saver implements AutoCloseable {
     }
   }
 
-  /** The folder's first base tells it from others, wherever it lies and however it grows. */
+  /** The base that this run began with tells the folder from others, wherever it lies. */
   private String name() throws IOException {
-    Backup first = folder.chains().iterator().next().base();
-    return HexFormat.of().toHexDigits(first.millis() << 20 ^ first.version());
+    if (name == null) {
+      Backup base = folder.newest().base();
+      name = HexFormat.of().toHexDigits(base.millis() << 20 ^ base.version());
+    }
+    return name;
   }
 
   private void requireSameStores() throws IOException {

@@ -42,6 +42,11 @@ final class TimeCut {
     return false;
   }
 
+  /** The date of the last write that was taken, or 0. */
+  long lastMillis() {
+    return lastTaken.equals(Instant.MIN) ? 0 : lastTaken.toEpochMilli();
+  }
+
   /** Writes that were old when they were saved all have the last time of their second. */
   private void requireUnrounded(Instant left) {
     long second = wanted.getEpochSecond();

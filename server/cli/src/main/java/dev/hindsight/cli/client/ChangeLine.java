@@ -110,7 +110,7 @@ public record ChangeLine(Kind kind, String text) {
     return graphOf(text);
   }
 
-  /** The same for a line of an export. It is the name that {@code /stores} gives. */
+  /** The graph of a line of an export. It is the name that {@code /stores} gives. */
   public static String graphOf(String quad) {
     return nameOf(lastTerm(quad));
   }

@@ -37,7 +37,7 @@ public final class ChangesAnswer implements AutoCloseable {
     return response.headers().firstValueAsLong("Hindsight-Version").orElseThrow();
   }
 
-  /** That of the cluster which has answered. */
+  /** The era of the cluster which has answered. */
   public long era() {
     return response.headers().firstValueAsLong(PatchAnswer.ERA).orElse(0);
   }

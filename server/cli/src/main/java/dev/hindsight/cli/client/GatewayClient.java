@@ -121,7 +121,10 @@ public final class GatewayClient implements AutoCloseable {
     return new GatewayClient(this, given, silence);
   }
 
-  /** Likewise, one with a {@link SilenceLimit}, for requests that are safe to send again. */
+  /**
+   * A client on this one's connections, with a {@link SilenceLimit}, for requests that are safe to
+   * send again.
+   */
   public GatewayClient givingUpAfter(Duration firstSilence) {
     return new GatewayClient(this, headers, new SilenceLimit(firstSilence));
   }
@@ -260,7 +263,7 @@ public final class GatewayClient implements AutoCloseable {
     return json(request, 0);
   }
 
-  /** The same for a load of so many bytes, which takes its time. */
+  /** The JSON answer to a load of so many bytes, which takes its time. */
   public JsonNode json(HttpRequest.Builder request, long bytes) throws IOException {
     try (InputStream body = send(request.setHeader("Accept", "application/json"), bytes).body()) {
       // Closing a body before its end would close a connection that the next request may have.

@@ -84,7 +84,7 @@ final class PastWrites {
     }
   }
 
-  /** That of the last answer. */
+  /** The era of the last answer. */
   long era() {
     return era == null ? 0 : era;
   }

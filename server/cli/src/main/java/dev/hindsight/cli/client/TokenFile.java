@@ -8,6 +8,7 @@ import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -36,6 +37,7 @@ final class TokenFile implements AutoCloseable {
 
   // The timer's own.
   private String seen;
+  private String accepted;
   private int renewalsLeft;
   private int triesLeft;
 
@@ -43,6 +45,7 @@ final class TokenFile implements AutoCloseable {
     this.file = file;
     this.token = token;
     seen = token;
+    accepted = token;
   }
 
   /** Whether a token has the form of a provider's, and so may be followed by another. */
@@ -64,7 +67,7 @@ final class TokenFile implements AutoCloseable {
     return request.setHeader("Authorization", "Bearer " + with).setHeader(Renewal.KEY, key);
   }
 
-  private void look(GatewayClient client) {
+  void look(GatewayClient client) {
     try {
       String text = Files.readString(file).strip();
       if (!text.equals(seen) && isAccessToken(text)) {
@@ -72,18 +75,32 @@ final class TokenFile implements AutoCloseable {
         renewalsLeft = RENEWALS_PER_TOKEN;
         triesLeft = MOST_TRIES;
       }
-      if (renewalsLeft > 0 && triesLeft-- > 0) {
-        HttpRequest.Builder renewal =
-            client
-                .request("/queries/renew")
-                .timeout(RENEWAL_TIMEOUT)
-                .POST(HttpRequest.BodyPublishers.noBody());
-        JsonNode answer = client.json(signed(renewal, seen));
-        token = seen;
-        renewalsLeft -= answer.path("silent").isEmpty() ? 1 : 0;
-      }
-    } catch (IOException | HindsightException _) {
-      // The file may be half written, or a gateway away. If that lasts, a request ends with 401.
+    } catch (IOException _) {
+      // The file is being replaced.
+    }
+    if (renewalsLeft > 0 && triesLeft-- > 0) {
+      renew(client);
+    }
+  }
+
+  /** An outage refuses no token, since the last accepted one may have ended when it is over. */
+  private void renew(GatewayClient client) {
+    HttpRequest.Builder renewal =
+        client
+            .request("/queries/renew")
+            .timeout(RENEWAL_TIMEOUT)
+            .POST(HttpRequest.BodyPublishers.noBody());
+    try {
+      JsonNode answer = client.json(signed(renewal, seen));
+      accepted = seen;
+      token = seen;
+      renewalsLeft -= answer.path("silent").isEmpty() ? 1 : 0;
+    } catch (IOException | HindsightException failure) {
+      // A refused one may have been half written.
+      boolean refused =
+          failure instanceof HindsightException known
+              && Set.of(401, 403).contains(known.code().httpStatus());
+      token = refused ? accepted : seen;
     }
   }
 

@@ -23,7 +23,6 @@ import dev.hindsight.node.config.Secrets;
 import dev.hindsight.node.config.TextFiles;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.NettyNetwork;
-import dev.hindsight.wire.Service;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -89,13 +88,8 @@ public final class AdminClient implements AutoCloseable {
     nodes.stream()
         .map(
             node ->
-                network
-                    .call(
-                        node,
-                        Service.NODE,
-                        NodeControl.Request.RELEASE.encode(),
-                        patienceFor(nodes))
-                    .thenAccept(reply -> releases.put(node, Release.decode(new Decoder(reply)))))
+                NodeControl.release(network, node, patienceFor(nodes))
+                    .thenAccept(release -> releases.put(node, release)))
         .toList()
         .forEach(asked -> asked.handle((_, _) -> true).join());
     network.knownLevel().requireCurrent();

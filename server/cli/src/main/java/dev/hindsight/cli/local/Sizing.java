@@ -26,6 +26,13 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
           "-XX:Tier4CompileThreshold=100000",
           "-XX:Tier4BackEdgeThreshold=300000");
 
+  /**
+   * A fifth of the default counts. The code for an entry of the ledger runs about a hundred times a
+   * second, and takes twice as long until it is optimized. See journal/cost-of-an-entry.md.
+   */
+  private static final List<String> OPTIMIZE_EARLY =
+      List.of("-XX:Tier4InvocationThreshold=1000", "-XX:Tier4MinInvocationThreshold=200");
+
   /** The JVM's own limits, which {@code jvm.options} lowers. Many loops repay the compiling. */
   private static final List<String> INLINE_FULLY =
       List.of(
@@ -98,6 +105,8 @@ record Sizing(ClusterConfig config, int cores, long memoryMib) {
     }
     if (cores <= FEW_CORES) {
       options.addAll(OPTIMIZE_LATE);
+    } else if (!node.has(Role.GATEWAY) && (node.has(Role.LEDGER) || node.has(Role.REPLICA))) {
+      options.addAll(OPTIMIZE_EARLY);
     }
     if (loops(node) > FEW_CORES) {
       options.addAll(INLINE_FULLY);

@@ -23,7 +23,7 @@ public final class Client extends CpuAccount {
   /** The longest timeout that it may have, or 0 for any. */
   volatile long timeLimitMillis;
 
-  volatile long refusedNanos = Time.nanos() - LATELY_REFUSED_NANOS;
+  private volatile long refusedNanos = Time.nanos() - LATELY_REFUSED_NANOS;
 
   /** How often it may run a query as a light one, though the shape has lately been slow. */
   final AttemptBudget attemptBudget = new AttemptBudget(1);
@@ -33,6 +33,25 @@ public final class Client extends CpuAccount {
 
   Client(String name) {
     this.name = name;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Has it listed with a limit on its timeouts, or with none for 0. */
+  public void listTimeLimit(long millis) {
+    // Every request calls, and all loops share the field.
+    if (timeLimitMillis != millis) {
+      timeLimitMillis = millis;
+    }
+  }
+
+  /** Counts a refusal. */
+  public void wasRefused(String why) {
+    lastRefusal = why;
+    refusedNanos = Time.nanos();
+    refusals.increment();
   }
 
   boolean wasLatelyRefused(long now) {

@@ -78,7 +78,7 @@ public final class Clients {
             .toList());
   }
 
-  /** The same, having added up those of one name. */
+  /** The busiest of some clients, having added up those of one name. */
   public static List<Use> busiest(List<Use> uses) {
     Map<String, Use> byName = new HashMap<>();
     uses.forEach(use -> byName.merge(use.client, use, Use::plus));

@@ -10,7 +10,6 @@ import dev.hindsight.gateway.admission.Permits.Permit;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.wire.ClientShare;
 import dev.hindsight.wire.Fiber;
-import dev.hindsight.wire.RunQueue;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -34,15 +33,13 @@ public abstract class Job implements Congestion, AutoCloseable {
   private final LoopResources resources;
   private final ClientQueues clientQueues;
   private final Door door;
+  private final SlowCheck slowCheck;
   private final QueryRuns runs;
 
   /** Null until it has entered, and once it has ended. */
   private @Nullable Kind kind;
 
   private @Nullable StorePermits stores;
-  private String shape = "";
-  private boolean judgedAsSlow;
-  private @Nullable ProgressCheck progressCheck;
   private LongSupplier queueClock = () -> 0;
   private long allowedNanos;
 
@@ -59,9 +56,10 @@ public abstract class Job implements Congestion, AutoCloseable {
     this.admission = admission;
     resources = admission.on(loop);
     clientQueues = resources.seat(key, name);
-    clientQueues.client().limitTo(cores);
+    client().limitTo(cores);
     door = new Door(admission, resources, clientQueues);
-    runs = new QueryRuns(this, resources, clientQueues.client(), waits);
+    slowCheck = new SlowCheck(this, resources, clientQueues);
+    runs = new QueryRuns(this, resources, slowCheck, waits);
   }
 
   /** For how long its client may have waited. */
@@ -99,9 +97,9 @@ public abstract class Job implements Congestion, AutoCloseable {
     judge(of, Long.MAX_VALUE);
   }
 
-  /** Refuses a query that has waited in an overloaded proxy since a time of that proxy's clock. */
-  protected final void screenWaitIn(Object proxy, long startNanos) {
-    if (resources.shedsFrom(proxy, startNanos, Time.nanos()) && isRefusable()) {
+  /** Refuses a request that has waited in an overloaded proxy since a time of its clock. */
+  protected final void screenWaitIn(Object proxy, long startNanos, Kind of) {
+    if (resources.shedsFrom(proxy, startNanos, of == Kind.WRITE, Time.nanos()) && isRefusable()) {
       admission.strained(Time.nanos());
       throw admission.snapshots().explain(resources.cpu.refusal);
     }
@@ -117,12 +115,12 @@ public abstract class Job implements Congestion, AutoCloseable {
     long now = Time.nanos();
     shareOf(as).admitted(now);
     Fiber.endWithin(leftNanos);
-    clientQueues.client().requests.increment();
+    client().requests.increment();
     kind = as;
     resources.entered(as, now);
     placed.run();
     // A query that is likely to be refused if it is slow must be weighed while it is young.
-    if (!isRationed()) {
+    if (!slowCheck.isRationed()) {
       setWaiting(true);
       Fiber.queueUp();
       setWaiting(false);
@@ -149,7 +147,7 @@ public abstract class Job implements Congestion, AutoCloseable {
   private @Nullable Refusal objectionToWrite(long leftNanos, long now) {
     try {
       resources.judgeSlow(clientQueues.writes(), leftNanos, now);
-      resources.commits.screen(clientQueues.client(), leftNanos);
+      resources.commits.screen(client(), leftNanos);
       return null;
     } catch (Refusal refusal) {
       return refusal;
@@ -159,15 +157,15 @@ public abstract class Job implements Congestion, AutoCloseable {
   /** Waits for a permit, or is refused. The caller gives it back. */
   public final Permit take(Permits of) {
     try {
-      return awaited(of.ask(clientQueues.client(), leftNanos(), isRefusable()));
+      return awaited(of.ask(client(), leftNanos(), isRefusable()));
     } catch (Refusal refusal) {
       throw admission.snapshots().explain(refusal);
     }
   }
 
-  /** The same, but it is refused only once it can no longer end in time. */
+  /** Waits for a permit, and is refused only once it can no longer end in time. */
   public final Permit takePatiently(Permits of) {
-    return awaited(of.ask(clientQueues.client(), leftNanos(), false));
+    return awaited(of.ask(client(), leftNanos(), false));
   }
 
   /** Does some work with a permit. */
@@ -258,9 +256,9 @@ public abstract class Job implements Congestion, AutoCloseable {
   protected final boolean isHeldUp() {
     long waitedNanos = waits.nanos();
     return waitedNanos > TELLING_WAIT_NANOS
-        && (2 * (clientQueues.client().isLimited() ? waitedNanos - queuedNanos() : waitedNanos)
+        && (2 * (client().isLimited() ? waitedNanos - queuedNanos() : waitedNanos)
                 > allowedNanos - leftNanos()
-            || (!clientQueues.client().isLimited() && runs.isKnownToFit()));
+            || (!client().isLimited() && runs.isKnownToFit()));
   }
 
   /** The refusal of one that is. */
@@ -288,84 +286,40 @@ public abstract class Job implements Congestion, AutoCloseable {
     }
   }
 
-  /** Refuses it, the first time, if its client's queries that are not light wait too long. */
-  final void judgeAsSlow() {
-    boolean first = !judgedAsSlow;
-    judgedAsSlow = true;
-    if (first && kind != null && isRefusable()) {
-      try {
-        boolean alone = resources.hasOneInHand();
-        // Once it has asked a store, what is late for other nodes may be its own work.
-        if (isQuery() && !(alone && stores != null)) {
-          resources.judgeStarved(clientQueues.client(), Time.nanos());
-        }
-        if (!alone) {
-          resources.judgeSlow(shareOf(kind), leftNanos(), Time.nanos());
-        }
-      } catch (Refusal refusal) {
-        throw admission.snapshots().explain(refusal);
-      }
-      checkProgressSoon();
-    }
-  }
-
-  private void checkProgressSoon() {
-    if (progressCheck == null && isQuery() && admission.costs.hasBeenSlow(shape, Time.nanos())) {
-      progressCheck = new ProgressCheck(this, resources, clientQueues.client(), shape);
-    }
-  }
-
   /**
    * Whether slow work waits on its loop. A query is then weighed by the last known catalog, since
    * after its snapshot it may be too old for a quick refusal.
    */
   public final boolean hasSlowBacklog() {
-    return RunQueue.of(resources.loop).slow().count() > 0
-        || resources.heavy.waiting() > 0
-        || isRationed();
+    return slowCheck.hasBacklog();
   }
 
-  /** Whether its loop has been short of its core in the last seconds. */
-  final boolean isStarved() {
-    return RunQueue.of(resources.loop).wasShortOfCore(Time.nanos());
-  }
-
-  /**
-   * Hears a query's shape before anything is awaited for it. On a starved loop a snapshot alone may
-   * take so long that a slow query would be too old to refuse.
-   */
-  public final void foresee(String itsShape) {
-    shape = itsShape;
-    if (isQuery() && isStarved()) {
-      if (admission.costs.isSlow(itsShape)) {
-        judgeAsSlow();
-      }
-      checkProgressSoon();
-    }
+  /** Hears a query's shape before anything is awaited for it. */
+  public final void foresee(String shape) {
+    slowCheck.foresee(shape);
   }
 
   @Override
   public final void followsSlowWork() {
-    if (isStarved()) {
-      judgeAsSlow();
-    }
+    slowCheck.judgeIfStarved();
   }
 
-  /** Whether it is a query whose client may bring only light ones just now. */
-  final boolean isRationed() {
-    RunQueue queue = RunQueue.of(resources.loop);
-    long now = Time.nanos();
-    return isQuery()
-        && (queue.isBehindWithSlow(clientQueues.queries(), now)
-            || queue.isStarvedFor(clientQueues.client(), now));
-  }
-
-  private boolean isQuery() {
+  /** Whether it is a query that has entered, and does not count as heavy. */
+  final boolean isLightQuery() {
     return kind == Kind.LIGHT || kind == Kind.FORWARDED;
   }
 
+  /** The share of the loop that it works in. Null until it has entered, and once it has ended. */
+  final @Nullable ClientShare share() {
+    return kind == null ? null : shareOf(kind);
+  }
+
+  final boolean hasAskedAStore() {
+    return stores != null;
+  }
+
   final void countAsHeavy() {
-    if (kind != null && isQuery()) {
+    if (kind != null && isLightQuery()) {
       resources.count(kind, false, -1);
       kind = Kind.HEAVY;
       resources.count(kind, false, 1);
@@ -399,8 +353,8 @@ public abstract class Job implements Congestion, AutoCloseable {
     Permits all = resources.store(store);
     Permit permit =
         own.hasAsked(store) || isAnswering()
-            ? all.overdraw(clientQueues.client(), 1)
-            : all.ask(clientQueues.client(), leftNanos(), isRefusable());
+            ? all.overdraw(client(), 1)
+            : all.ask(client(), leftNanos(), isRefusable());
     boolean queues = !permit.granted().isDone();
     if (queues) {
       try {
@@ -432,7 +386,7 @@ public abstract class Job implements Congestion, AutoCloseable {
     return runs.stepAside();
   }
 
-  /** The same around a wait. */
+  /** Gives its permits to others during a wait. See {@link #stepAside}. */
   public final void standAside(Runnable wait) {
     Runnable stepBack = stepAside();
     try {
@@ -464,36 +418,14 @@ public abstract class Job implements Congestion, AutoCloseable {
     return queueClock.getAsLong();
   }
 
-  /** Infinite if its client has no limit. */
-  public final double cores() {
-    return clientQueues.client().cores();
-  }
-
-  public final String clientName() {
-    return clientQueues.client().name;
-  }
-
-  /** Has its client listed with a limit on its timeouts, or with none for 0. */
-  public final void listTimeLimit(long millis) {
-    Client client = clientQueues.client();
-    if (client.timeLimitMillis != millis) {
-      client.timeLimitMillis = millis;
-    }
-  }
-
-  /** Counts it among its client's refusals. */
-  public final void wasRefused(String why) {
-    clientQueues.client().lastRefusal = why;
-    clientQueues.client().refusedNanos = Time.nanos();
-    clientQueues.client().refusals.increment();
+  public final Client client() {
+    return clientQueues.client();
   }
 
   @Override
   public void close() {
     runs.endRuns(false);
-    if (progressCheck != null) {
-      progressCheck.cancel();
-    }
+    slowCheck.close();
     if (stores != null) {
       stores.close();
     }

@@ -37,6 +37,7 @@ final class LoopResources {
   final LoadShedder lag = new LoadShedder("writes to the same store", LAG_SHARE, false);
   final RefusalSpacing spacing = new RefusalSpacing(Time.nanos(), Time::cpuNanos);
   final LeastTrip ledgerTrip = new LeastTrip(Time.nanos());
+  final FirstRuns firstRuns = new FirstRuns(this);
   final Permits heavy;
   final Permits commits;
 
@@ -93,15 +94,15 @@ final class LoopResources {
   }
 
   /**
-   * Whether to refuse a query for its wait in a proxy. A loop that has nothing in hand serves it,
+   * Whether to refuse a request for its wait in a proxy. A loop that has nothing in hand serves it,
    * since that wait is then not of its making.
    */
-  boolean shedsFrom(Object proxy, long startNanos, long now) {
+  boolean shedsFrom(Object proxy, long startNanos, boolean isWrite, long now) {
     ProxyQueue queue = proxies.computeIfAbsent(proxy, _ -> new ProxyQueue(startNanos, now));
     if (proxies.size() > MOST_CLIENTS) {
       proxies.pollFirstEntry();
     }
-    return queue.sheds(startNanos, now) && inHand > 0;
+    return queue.sheds(startNanos, isWrite, now) && inHand > 0;
   }
 
   /** Refuses a query that is not light, if slow work is late on a starved machine. */

@@ -13,7 +13,6 @@ import static dev.hindsight.gateway.admission.Thresholds.RISING_PATIENCE_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.SHEDDING_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.SHORTEST_QUEUE_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.SHORT_QUEUE_NANOS;
-import static dev.hindsight.gateway.admission.Thresholds.WARMING_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.WARMING_PATIENCE_NANOS;
 
 import java.util.concurrent.TimeUnit;
@@ -30,7 +29,7 @@ final class OverloadDetector {
   private static final long LONGEST_IDLE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private @Nullable ArrivalRate demand;
-  private long openedNanos;
+  private @Nullable Coldness coldness;
   private long judgedNanos;
   private long idleNanos = LONGEST_IDLE_NANOS;
   private long dipLeftNanos;
@@ -59,17 +58,18 @@ final class OverloadDetector {
 
   /** Hears of a newcomer, and says whether it is to be refused to keep the queue short. */
   boolean sheds(QueueEstimate estimate, long now) {
-    if (demand == null) {
+    if (demand == null || coldness == null) {
       demand = new ArrivalRate(now);
-      openedNanos = now;
+      coldness = new Coldness(now);
       judgedNanos = now;
       drainedNanos = now;
       modestNanos = now;
     }
     demand.countOne(now);
-    boolean warm = now - openedNanos > WARMING_NANOS;
+    coldness.arrived(estimate, now);
+    boolean warm = coldness.isOver();
     boolean overloaded =
-        stands(estimate, demand, now) && (warm || (now - modestNanos > WARMING_PATIENCE_NANOS));
+        stands(estimate, demand, now) && (warm || hasStoppedGaining(coldness, now));
     if (shedding ? now - countedSinceNanos > SHEDDING_NANOS : overloaded) {
       boolean often =
           shed * RARELY_SHED > arrived || (shed > 0 && shortNanos() < SHORT_QUEUE_NANOS);
@@ -79,7 +79,9 @@ final class OverloadDetector {
       shed = 0;
     }
     if (!shedding) {
-      return estimate.isCrowdedFor(LONGEST_QUEUE_NANOS);
+      // Costs that a new process has measured overstate its queue, unlike those that it guesses.
+      boolean overstated = !warm && estimate.nanos() > LONG_QUEUE_NANOS;
+      return estimate.isCrowdedFor(overstated ? WARMING_PATIENCE_NANOS : LONGEST_QUEUE_NANOS);
     }
     boolean over =
         estimate.ahead() >= (warm ? FEW_REQUESTS : MANY_REQUESTS)
@@ -87,6 +89,11 @@ final class OverloadDetector {
     arrived++;
     shed += over ? 1 : 0;
     return over;
+  }
+
+  /** Whether a new process's queue has been long for a while, in which it got no faster. */
+  private boolean hasStoppedGaining(Coldness of, long now) {
+    return Math.min(now - modestNanos, now - of.gainedNanos()) > WARMING_PATIENCE_NANOS;
   }
 
   /** Follows the queue's length, and says whether it shows an overload. */

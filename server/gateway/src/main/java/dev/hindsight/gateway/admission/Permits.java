@@ -211,7 +211,7 @@ public final class Permits {
   }
 
   /**
-   * The same for a resource whose holders share its speed, and whose work is known in time.
+   * Asks for a permit of a resource whose holders share its speed, and whose work is known in time.
    *
    * @param speed the time of work that is done in a unit of time
    * @param always whether to judge it even if it need not wait

@@ -5,6 +5,7 @@ import static dev.hindsight.gateway.admission.Thresholds.PROGRESS_CHECK_NANOS;
 
 import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.RunQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -18,17 +19,15 @@ import java.util.function.LongSupplier;
 final class ProgressCheck {
   private final Job job;
   private final LoopResources resources;
-  private final Client client;
   private final String shape;
   private final LongSupplier workClock = Fiber.workClock();
   private final Future<?> timer;
 
   /** For the query's fiber. */
-  ProgressCheck(Job job, LoopResources resources, Client client, String shape) {
+  ProgressCheck(Job job, LoopResources resources, String shape) {
     this.shape = shape;
     this.job = job;
     this.resources = resources;
-    this.client = client;
     timer =
         resources.loop.schedule(
             this::judge, PROGRESS_CHECK_NANOS - job.ageNanos(), TimeUnit.NANOSECONDS);
@@ -38,10 +37,10 @@ final class ProgressCheck {
     long doneNanos = workClock.getAsLong();
     if (job.isRefusable()
         && job.ageNanos() < LATEST_PROGRESS_CHECK_NANOS
-        && job.isStarved()
+        && RunQueue.of(resources.loop).wasLatelyShortOfCore()
         && !resources.hasOneInHand()
-        && !client.isLimited()
-        && client.wasLatelyRefused(Time.nanos())
+        && !job.client().isLimited()
+        && job.client().wasLatelyRefused(Time.nanos())
         && AdmissionPolicy.refuses(
             new Forecast.Progress(doneNanos, job.admission.costs.slowRunNanos(shape, doneNanos)),
             job.ageNanos(),

@@ -22,6 +22,7 @@ public final class QueryRuns {
 
   private final Job job;
   private final LoopResources resources;
+  private final SlowCheck slowCheck;
   private final Client client;
   private final Waits waits;
   private @Nullable Timing timing;
@@ -29,10 +30,11 @@ public final class QueryRuns {
   private long reportedNanos;
   private long reportedMark;
 
-  QueryRuns(Job job, LoopResources resources, Client client, Waits waits) {
+  QueryRuns(Job job, LoopResources resources, SlowCheck slowCheck, Waits waits) {
     this.job = job;
     this.resources = resources;
-    this.client = client;
+    this.slowCheck = slowCheck;
+    client = job.client();
     this.waits = waits;
   }
 
@@ -41,7 +43,8 @@ public final class QueryRuns {
    * whether it had to wait.
    */
   public boolean weigh(String shape, double predictedMicros) {
-    job.foresee(shape);
+    // A forwarded query or a step has not been foreseen, and a loop may have starved since.
+    slowCheck.foresee(shape);
     Timing own =
         new Timing(
             job.admission.costs.weigh(shape, (long) (1000 * predictedMicros), client),
@@ -50,8 +53,8 @@ public final class QueryRuns {
     timing = own;
     reportedNanos = 0;
     resumePace();
-    if (own.meter.isSlow() || (!own.meter.isKnownQuick() && job.isRationed())) {
-      job.judgeAsSlow();
+    if (own.meter.seemsSlow() || (!own.meter.isKnownQuick() && slowCheck.isRationed())) {
+      slowCheck.judge();
     }
     if (heavy != null) {
       return false;
@@ -60,13 +63,16 @@ public final class QueryRuns {
       return becomeHeavy(own, true);
     }
     // On a starved loop it would be too old to refuse by the time that it proved heavy.
-    if (own.meter.mayProveHeavy() && isStarved()) {
+    if (own.meter.mayProveHeavy() && isShortOfCore()) {
       takePermit(own, false);
+    }
+    if (own.meter.isOfNewShape()) {
+      slowCheck.beginsFirstRun();
     }
     return false;
   }
 
-  private boolean isStarved() {
+  private boolean isShortOfCore() {
     return RunQueue.of(resources.loop).isShortOfCore(Time.nanos());
   }
 
@@ -101,7 +107,7 @@ public final class QueryRuns {
     }
     long usedNanos = own.usedNanos();
     if (Fiber.chargedNanos() > NEARLY_SLOW_NANOS) {
-      job.judgeAsSlow();
+      slowCheck.judge();
     }
     if (own.meter.provesHeavy(usedNanos) && (heavy == null || !Fiber.isLong())) {
       becomeHeavy(own, false);
@@ -138,7 +144,7 @@ public final class QueryRuns {
     permit.report(usedNanos, meter.leftNanos(usedNanos), speed);
     long leftNanos = job.leftNanos();
     // The earliest deadline goes first there, so the pace so far says little of the rest.
-    boolean awaitsItsTurn = usedNanos < Pace.guessedNanos(job.allowedNanos()) && isStarved();
+    boolean awaitsItsTurn = usedNanos < Pace.guessedNanos(job.allowedNanos()) && isShortOfCore();
     if (!job.isAnswering()
         && !awaitsItsTurn
         && job.isHeldUp()
@@ -156,7 +162,7 @@ public final class QueryRuns {
   }
 
   private double heavySpeed() {
-    return Math.min(job.cores(), RunQueue.of(resources.loop).longShare(Time.nanos()));
+    return Math.min(client.cores(), RunQueue.of(resources.loop).longShare(Time.nanos()));
   }
 
   private boolean becomeHeavy(Timing own, boolean mayWait) {
@@ -178,7 +184,7 @@ public final class QueryRuns {
   private boolean takePermit(Timing own, boolean mayWait) {
     long workNanos = own.meter.leftNanos(own.usedNanos());
     long leftNanos = job.leftNanos();
-    double speed = Math.min(job.cores(), resources.heavySpeed(own.meter.isKnown()));
+    double speed = Math.min(client.cores(), resources.heavySpeed(own.meter.isKnown()));
     Permit permit;
     try {
       permit =

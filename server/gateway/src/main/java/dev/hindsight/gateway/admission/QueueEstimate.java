@@ -18,7 +18,7 @@ record QueueEstimate(int count, long nanos, int ahead, long waitNanos, long dela
     return new QueueEstimate(0, 0, 0, 0, nanos);
   }
 
-  /** The same queue, without some work that is always there. */
+  /** This queue, without some work that is always there. */
   QueueEstimate beyond(long usualNanos) {
     return new QueueEstimate(
         count,

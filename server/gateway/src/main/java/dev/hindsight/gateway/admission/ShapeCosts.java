@@ -1,24 +1,24 @@
 package dev.hindsight.gateway.admission;
 
+import static dev.hindsight.gateway.admission.Thresholds.FAR_FROM_QUICK_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.GUESSED_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.HEAVY_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.LEAST_REST;
 import static dev.hindsight.gateway.admission.Thresholds.MANY_SURPRISES;
 import static dev.hindsight.gateway.admission.Thresholds.QUICK_NANOS;
+import static dev.hindsight.gateway.admission.Thresholds.SLOW_RUN_COUNTS_NANOS;
 
 import dev.hindsight.core.Time;
 import dev.hindsight.wire.Pace;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Foresees which queries are heavy, and how heavy, so that they can be refused as they come. A
  * prediction leaves out the time of functions, so runs are timed too, here and on replicas.
  *
- * <p>A shape that has lately been slow is only suspect, since with other constants it may be quick.
- * Its query is tried as a light one. Only if a client's tries keep failing is it heavy from the
- * start.
+ * <p>A shape whose mean is heavy is only suspect, since with other constants it may be quick. Its
+ * query is tried as a light one. Only if a client's tries keep failing is it heavy from the start.
  */
 final class ShapeCosts {
   private static final int MOST_KEPT = 20_000;
@@ -26,47 +26,55 @@ final class ShapeCosts {
   /** No run counts for more in the mean, so that one alone never makes its shape suspect. */
   private static final long MOST_NANOS = 3 * HEAVY_NANOS;
 
-  private static final long FAR_FROM_QUICK_NANOS = 3 * QUICK_NANOS;
-  private static final long SUSPECT_NANOS = TimeUnit.MINUTES.toNanos(2);
-
   /**
    * {@code heavyNanos} follows its heavy runs, and {@code shortestNanos} is the shortest of them.
    * Both are 0 until one has ended.
    *
    * @param finished whether the latest of them did, or else ran out of time
-   * @param suspectUntilNanos until when one run that was far from quick is remembered
+   * @param slowRunUntilNanos until when one run that was far from quick is remembered
+   * @param hasEnded whether any run has come to its end
    */
   private record Cost(
       long meanNanos,
       long heavyNanos,
       long shortestNanos,
       boolean finished,
-      long suspectUntilNanos) {
+      long slowRunUntilNanos,
+      boolean hasEnded) {
     Cost withHeavyRun(long nanos, boolean toItsEnd) {
       return heavyNanos == 0
-          ? new Cost(meanNanos, nanos, nanos, toItsEnd, suspectUntilNanos)
+          ? new Cost(meanNanos, nanos, nanos, toItsEnd, slowRunUntilNanos, hasEnded)
           : new Cost(
               meanNanos,
               (heavyNanos + nanos) / 2,
               Math.min(shortestNanos, nanos),
               toItsEnd,
-              suspectUntilNanos);
+              slowRunUntilNanos,
+              hasEnded);
+    }
+
+    Cost ended() {
+      return new Cost(meanNanos, heavyNanos, shortestNanos, finished, slowRunUntilNanos, true);
     }
   }
 
-  private static final Cost UNKNOWN = new Cost(0, 0, 0, false, 0);
+  private static final Cost UNKNOWN = new Cost(0, 0, 0, false, 0, false);
 
   private final Map<String, Cost> costs = new ConcurrentHashMap<>();
 
   /** Whether a shape's runs have lately outlasted the loop's light levels. */
-  boolean isSlow(String shape) {
+  boolean hasSlowMean(String shape) {
     return costs.getOrDefault(shape, UNKNOWN).meanNanos >= QUICK_NANOS;
   }
 
   /** Whether a shape has had a heavy run, or lately one that was far from quick and not cold. */
   boolean hasBeenSlow(String shape, long now) {
     Cost cost = costs.get(shape);
-    return cost != null && (cost.heavyNanos > 0 || now - cost.suspectUntilNanos < 0);
+    return cost != null && (cost.heavyNanos > 0 || now - cost.slowRunUntilNanos < 0);
+  }
+
+  boolean hasEnded(String shape) {
+    return costs.getOrDefault(shape, UNKNOWN).hasEnded;
   }
 
   /** All the work that a run may need which has done some, and is not known to be a quick one. */
@@ -90,6 +98,7 @@ final class ShapeCosts {
     /** False for a shape's first runs, which are slow because its code is cold. */
     private final boolean hadRun;
 
+    private final boolean newShape;
     private boolean tried;
     private boolean heavy;
     private boolean surprise;
@@ -101,6 +110,7 @@ final class ShapeCosts {
       this.client = client;
       Cost cost = costs.get(shape);
       hadRun = cost != null;
+      newShape = cost == null || !cost.hasEnded;
       knownQuick = cost != null && cost.meanNanos < QUICK_NANOS;
       heavy = predictedNanos > HEAVY_NANOS || (!knownQuick && isSuspect() && !mayTry());
     }
@@ -114,15 +124,18 @@ final class ShapeCosts {
       return !knownQuick && (isSuspect() || isKnown());
     }
 
+    /** Whether no run of its shape had come to its end when this one began. */
+    boolean isOfNewShape() {
+      return newShape;
+    }
+
     boolean isKnownQuick() {
       return knownQuick;
     }
 
     /** Whether it is expected to outlast the loop's light levels. */
-    boolean isSlow() {
-      return heavy
-          || predictedNanos >= QUICK_NANOS
-          || (!knownQuick && cost().meanNanos >= QUICK_NANOS);
+    boolean seemsSlow() {
+      return heavy || predictedNanos >= QUICK_NANOS || (!knownQuick && hasSlowMean(shape));
     }
 
     private Cost cost() {
@@ -232,6 +245,9 @@ final class ShapeCosts {
       if (heavy && (finished || (timedOut && usedNanos > cost().heavyNanos))) {
         keep(cost().withHeavyRun(Math.max(1, usedNanos), finished));
       }
+      if (finished && newShape) {
+        keep(cost().ended());
+      }
       if (surprise) {
         client.surprises.decrementAndGet();
       }
@@ -245,14 +261,25 @@ final class ShapeCosts {
       if (!noted && (!knownQuick || nanos >= QUICK_NANOS)) {
         Cost before = cost();
         long mean = before.meanNanos + (Math.min(MOST_NANOS, nanos) - before.meanNanos) / 4;
-        long now = Time.nanos();
-        long untilNanos =
-            nanos >= FAR_FROM_QUICK_NANOS && hadRun
-                ? now + SUSPECT_NANOS
-                : costs.containsKey(shape) ? before.suspectUntilNanos : now;
-        keep(new Cost(mean, before.heavyNanos, before.shortestNanos, before.finished, untilNanos));
+        long untilNanos = slowRunUntilNanos(nanos);
+        keep(
+            new Cost(
+                mean,
+                before.heavyNanos,
+                before.shortestNanos,
+                before.finished,
+                untilNanos,
+                before.hasEnded));
       }
       noted = true;
+    }
+
+    private long slowRunUntilNanos(long runNanos) {
+      if (runNanos >= FAR_FROM_QUICK_NANOS && hadRun) {
+        return Time.nanos() + SLOW_RUN_COUNTS_NANOS;
+      }
+      Cost before = costs.get(shape);
+      return before == null ? Time.nanos() : before.slowRunUntilNanos;
     }
 
     private void keep(Cost cost) {

@@ -23,6 +23,9 @@ public final class Thresholds {
    */
   public static final long REFUSABLE_NANOS = 750 * MILLI;
 
+  /** A younger request's refusal may wait to be sent with others, at the end of the loop's turn. */
+  public static final long BATCHED_REFUSAL_NANOS = 20 * MILLI;
+
   /** The share of its timeout that a light request may be expected to wait for. */
   public static final double WAIT_SHARE = 0.125;
 
@@ -55,12 +58,15 @@ public final class Thresholds {
   /** A shorter queue is drained. Under overload it is kept to this. */
   static final long SHORT_QUEUE_NANOS = 10 * MILLI;
 
-  /** That limit while clients have no connection to spare, and so hold the rest of the queue. */
+  /**
+   * The limit on a queue's wait while clients have no connection to spare, and so hold the rest of
+   * the queue.
+   */
   static final long SHORTEST_QUEUE_NANOS = 2 * MILLI;
 
   static final long LONG_QUEUE_NANOS = 100 * MILLI;
 
-  /** No burst is queued for longer. */
+  /** No burst is queued for longer, once the process is warm. */
   static final long LONGEST_QUEUE_NANOS = 2 * SECOND;
 
   // When such a queue shows an overload
@@ -89,10 +95,14 @@ public final class Thresholds {
   /** Pauses alone make a short queue overflow for up to one arrival in so many. */
   static final int RARELY_SHED = 16;
 
-  /** A new process gets several times faster in this time, so its queue has longer to drain. */
+  /** A new process gets several times faster in so much traffic. */
   static final long WARMING_NANOS = 30 * SECOND;
 
+  /** Its queue may be long for this time, which begins anew whenever it has got faster. */
   static final long WARMING_PATIENCE_NANOS = 4 * SECOND;
+
+  /** It has got faster once its speed has risen by this factor. */
+  static final double WARMING_GAIN = 1.1;
 
   /** A gateway counts as strained for so long after it has refused a light request. */
   static final long STRAINED_NANOS = 2 * SECOND;
@@ -111,10 +121,18 @@ public final class Thresholds {
   /** Under overload, a query that has waited there for longer is refused. */
   static final long PROXY_WAIT_NANOS = 20 * MILLI;
 
-  /** That overload shows once the least wait has grown in so many windows of this length. */
+  /** Overload at a proxy shows once the least wait has grown in so many windows of this length. */
   static final int PROXY_GROWING_WINDOWS = 3;
 
   static final long PROXY_WINDOW_NANOS = 100 * MILLI;
+
+  /**
+   * A proxy that spreads its queue over hundreds of gateways has few requests for each. So once
+   * they have waited this long, so many are an overload.
+   */
+  static final long PROXY_LONG_WAIT_NANOS = 250 * MILLI;
+
+  static final int PROXY_LONG_WAITERS = 20;
 
   /** Refusals end a real queue within this time. */
   static final long PROXY_REBASE_NANOS = 2 * SECOND;
@@ -125,6 +143,11 @@ public final class Thresholds {
 
   /** A shape whose mean is below this is known to be quick. */
   static final long QUICK_NANOS = HEAVY_NANOS / 10;
+
+  /** After one run of this length, a shape's queries have their progress checked for a while. */
+  static final long FAR_FROM_QUICK_NANOS = 3 * QUICK_NANOS;
+
+  static final long SLOW_RUN_COUNTS_NANOS = 120 * SECOND;
 
   /** Soon after this a query leaves the light levels, and may not run again while refusable. */
   static final long NEARLY_SLOW_NANOS = 7 * MILLI;
@@ -143,6 +166,11 @@ public final class Thresholds {
 
   /** One that has only waited so far is taken to have done this much. */
   static final long LEAST_PROGRESS_NANOS = 2 * MILLI;
+
+  /** At this age, but no later, a query of a new shape is judged by that shape's other runs. */
+  static final long FIRST_RUNS_CHECK_NANOS = 600 * MILLI;
+
+  static final long LATEST_FIRST_RUNS_CHECK_NANOS = 700 * MILLI;
 
   /** What a heavy query is taken to need if nothing says more. */
   static final long GUESSED_NANOS = SECOND;

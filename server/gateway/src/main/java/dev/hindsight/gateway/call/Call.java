@@ -91,7 +91,7 @@ public final class Call implements AutoCloseable {
             : caller.identity();
     limits = backend.callers().limits(caller);
     job = new CallJob(backend.admission(), exchange, client, this::clientName, limits.mostCores());
-    job.listTimeLimit(Objects.requireNonNullElse(limits.timeoutMillis(), 0L));
+    job.client().listTimeLimit(Objects.requireNonNullElse(limits.timeoutMillis(), 0L));
     exchange.spoolIn(backend.scratch());
   }
 
@@ -170,7 +170,7 @@ public final class Call implements AutoCloseable {
     return objection != null;
   }
 
-  /** The same for the call's own fiber, in which it throws. */
+  /** Throws if the call's token has ended or has lost rights. For the call's own fiber. */
   public void checkAccess() {
     stopIfAccessEnded();
     exchange.check();
@@ -271,7 +271,10 @@ public final class Call implements AutoCloseable {
     enter(kind, description, usualTimeoutMillis, () -> {});
   }
 
-  /** The same, with something that may still refuse the call before it waits. */
+  /**
+   * Passes admission and waits its turn, with something that may still refuse the call before it
+   * waits.
+   */
   public void enter(
       Admission.Kind kind, String description, long usualTimeoutMillis, Runnable check) {
     long timeoutMillis = limits.cut(parameters().millis("timeout", usualTimeoutMillis));
@@ -281,7 +284,7 @@ public final class Call implements AutoCloseable {
   }
 
   /**
-   * The same for an upload, which waits with others to its store.
+   * Passes admission as an upload, which waits with others to its store.
    *
    * @param store negative if it is not known
    * @param unwritable finds the mask of the stores that take no writes
@@ -437,7 +440,7 @@ public final class Call implements AutoCloseable {
   public void failed(HindsightException failure) {
     HindsightException told = Objects.requireNonNullElse(exchange.failedWith(), failure);
     if (told.code() == ErrorCode.OVERLOADED) {
-      job.wasRefused(told.getMessage());
+      job.client().wasRefused(told.getMessage());
     }
   }
 

@@ -47,7 +47,9 @@ public final class CallJob extends Job {
     timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     if (kind == Admission.Kind.LIGHT && mayRefuse()) {
       exchange.recipient().checkRoom();
-      exchange.proxyStartNanos().ifPresent(nanos -> screenWaitIn(exchange.peer(), nanos));
+    }
+    if ((kind == Admission.Kind.LIGHT || kind == Admission.Kind.WRITE) && mayRefuse()) {
+      exchange.proxyStartNanos().ifPresent(nanos -> screenWaitIn(exchange.peer(), nanos, kind));
     }
     exchange.response().whenStalled(this::standAside);
     exchange.reviewWith(this::review);

@@ -32,7 +32,7 @@ public final class CallQueries {
     asStep(query, () -> call.backend().runner().run(query, sink));
   }
 
-  /** The same for other work that runs the query. */
+  /** Like {@link #run}, for other work that runs the query. */
   public void asStep(Query query, Runnable work) {
     boolean finished = false;
     try {

@@ -99,7 +99,10 @@ final class ChangeReplicas {
     return (follows ? latest : catalog).layout().shard(shard);
   }
 
-  /** The same for each page of a shard, so that a replica goes on where it was. */
+  /**
+   * A shard's replicas, in one order for each page of a shard, so that a replica goes on where it
+   * was.
+   */
   private List<String> inOrder(Shard shard) {
     failedNanos.values().removeIf(nanos -> Time.nanos() - nanos > SHUNNED_NANOS);
     Set<String> shunned = Set.copyOf(failedNanos.keySet());

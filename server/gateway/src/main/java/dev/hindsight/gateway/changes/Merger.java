@@ -5,7 +5,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.ledger.CommitNotes;
-import dev.hindsight.storage.ShardChange;
+import dev.hindsight.quads.ShardChange;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -254,7 +254,9 @@ public final class Forwarder {
               stores,
               stamp.of(known),
               new Forward.Sender(
-                  call.client().hashCode(), call.job().clientName(), call.job().cores()),
+                  call.client().hashCode(),
+                  call.job().client().name(),
+                  call.job().client().cores()),
               baseline,
               cache,
               covered,

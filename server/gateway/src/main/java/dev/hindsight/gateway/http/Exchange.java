@@ -508,8 +508,12 @@ public final class Exchange {
     }
     byte[] problem = Problem.of(failure, outcome);
     response.header(HttpHeaderNames.CONTENT_TYPE, Problem.MEDIA_TYPE);
-    // An interrupted handler may be slow to return.
-    response.finish(status, problem, problem.length, status == 429 && interruption == null);
+    response.finish(status, problem, problem.length, status == 429 && mayAwaitFlush());
+  }
+
+  /** An interrupted handler may be slow to return, and a loop that is behind to end its turn. */
+  private boolean mayAwaitFlush() {
+    return interruption == null && ageNanos() < Thresholds.BATCHED_REFUSAL_NANOS;
   }
 
   /** What is known of a write if it has failed. Null for any other request. */

@@ -197,7 +197,7 @@ public final class Response {
   }
 
   /**
-   * The same for the last act of a handler that has succeeded, so it may leave with {@link
+   * Ends the response as the last act of a handler that has succeeded, so it may leave with {@link
    * Flushes}.
    */
   public void endAnswer(byte[] bytes, int length) {

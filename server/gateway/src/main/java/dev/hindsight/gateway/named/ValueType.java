@@ -30,7 +30,7 @@ enum ValueType {
   DATE("string", "date", "a date, such as 2026-01-31", "2026-01-31"),
   @JsonProperty("dateTime")
   DATE_TIME("string", "date-time", "a time, such as 2026-01-31T09:30:00Z", "2026-01-31T09:30:00Z"),
-  /** That of a parameter which declares none. */
+  /** The type of a parameter which declares none. */
   @JsonProperty("term")
   TERM(
       "string",

@@ -14,7 +14,7 @@ final class JsonSolutions implements SolutionWriter {
 
   private static final int MAX_KEPT_HEAD_BYTES = 512;
 
-  /** Those of recent answers, since the same variables recur. A lost update does no harm. */
+  /** The writers of recent answers, since the same variables recur. A lost update does no harm. */
   private static final @Nullable JsonSolutions[] RECENT = new JsonSolutions[2048];
 
   private final List<String> variables;

@@ -151,7 +151,7 @@ final class Output {
     return escaped(term.array(), term.textOffset(), term.end(), escapes);
   }
 
-  /** The same for a text that is known to need none of the escapes. */
+  /** A term's text that is known to need none of the escapes. */
   Output plain(Slice term, Escapes escapes) {
     return term.length() > LONG_TEXT_BYTES
         ? text(term, escapes)

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.wire.Fiber;
@@ -63,7 +62,7 @@ public final class ClusterShapes {
     try {
       return runHere(order);
     } catch (HindsightException failure) {
-      if (failure.code() != ErrorCode.NOT_FOUND || network.level() < Release.SECOND_LEVEL) {
+      if (failure.code() != ErrorCode.NOT_FOUND) {
         throw failure;
       }
       byte[] search = Json.write(new Order(Action.FIND, order.shape()));

@@ -54,7 +54,7 @@ public interface NodeDirectory {
   /** The base addresses of all gateways. */
   List<String> gateways();
 
-  /** Those of them whose nodes are up. It does not fail. */
+  /** The gateways whose nodes are up. It does not fail. */
   CompletableFuture<List<String>> answeringGateways();
 
   /**

@@ -21,7 +21,10 @@ enum ReadKind {
   /** Stands for every binding. */
   private static final String BINDING = "$NAME";
 
-  /** Those of other requests, and of RDF4J, Stardog, Virtuoso, Blazegraph and MarkLogic. */
+  /**
+   * The selecting parameters of other requests, and of RDF4J, Stardog, Virtuoso, Blazegraph and
+   * MarkLogic.
+   */
   private static final Set<String> SELECTING =
       words(
           "query defaultgraphuri namedgraphuri defaultgraph namedgraph usinggraphuri"

@@ -10,6 +10,7 @@ import dev.hindsight.gateway.audit.AuditLog;
 import dev.hindsight.gateway.audit.RequestEvents;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.StartupRepair;
 import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
@@ -17,7 +18,6 @@ import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.gateway.warmup.QuerySampler;
 import dev.hindsight.gateway.write.FormerWriters;
 import dev.hindsight.gateway.write.StandbyGate;
-import dev.hindsight.gateway.write.StrayGraphs;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -37,7 +37,7 @@ public final class Router implements Consumer<Exchange> {
   /** Null for replays, which no client has sent. */
   private final @Nullable RequestEvents audit;
 
-  private final StrayGraphs strays;
+  private final StartupRepair repair;
   private final CopyRoutes copies;
   private final RunningRoutes running;
   private final SparqlRoutes sparql;
@@ -63,7 +63,7 @@ public final class Router implements Consumer<Exchange> {
       Probes probes,
       Metrics metrics,
       AuditLog audit,
-      StrayGraphs strays,
+      StartupRepair repair,
       AccessChangeFeed news,
       WaitingReads waits,
       HistoryRoutes history,
@@ -75,7 +75,7 @@ public final class Router implements Consumer<Exchange> {
     this.readiness = readiness;
     this.probes = probes;
     this.audit = new RequestEvents(audit, backend.callers());
-    this.strays = strays;
+    this.repair = repair;
 
     this.copies = copies;
     this.running = running;
@@ -96,7 +96,7 @@ public final class Router implements Consumer<Exchange> {
     readiness = real.readiness;
     probes = real.probes;
     audit = null;
-    strays = real.strays;
+    repair = real.repair;
     copies = real.copies;
     running = real.running;
     changes = real.changes;
@@ -203,7 +203,7 @@ public final class Router implements Consumer<Exchange> {
       ReadKind.LISTING.check(call.parameters());
     }
     if (route.usesHomes()) {
-      strays.await(call);
+      repair.await(call);
     }
     switch (route) {
       case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);

@@ -47,7 +47,7 @@ public record SourceRoutes(Refresher refresher, StatusBoard board, String self) 
     }
   }
 
-  /** Those of stores that the caller may read. */
+  /** Describes the sources of stores that the caller may read. */
   private List<Map<String, Object>> describe(Call call, List<Source> sources) {
     List<Source> visible =
         sources.stream()

@@ -45,7 +45,7 @@ enum WriteKind {
     parameters = List.of((own + " timeout planner cache copies").strip().split(" "));
   }
 
-  /** That of a request that {@linkplain Route#administers administers}. */
+  /** The kind of a request that {@linkplain Route#administers administers}. */
   static WriteKind administering(Route route, Exchange exchange) {
     List<String> path = Route.segments(exchange, Integer.MAX_VALUE);
     if (route == Route.SHAPES && path.size() == 2 && path.getLast().equals("pin")) {

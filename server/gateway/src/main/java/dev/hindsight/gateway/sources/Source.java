@@ -32,7 +32,7 @@ public record Source(String store, SourceOrder order, long id, String gateway, l
   /** Every query asks, and a process almost always has one cluster. */
   private static volatile Known last = new Known(Map.of(), List.of());
 
-  /** Those of a snapshot, by their stores' names. */
+  /** The sources in a snapshot, by their stores' names. */
   @SuppressWarnings("ReferenceEquality") // The settings are one object until one of them changes.
   public static List<Source> allIn(Catalog catalog) {
     if (!FollowedStores.hasAny(catalog)) {

@@ -42,7 +42,7 @@ record SourceStatus(
     return Math.max(sequence + 1, Time.epochMillis());
   }
 
-  /** That of the store's data, or null if no refresh is known. */
+  /** The age of the store's data, or null if no refresh is known. */
   @Nullable Duration age(long nowNanos) {
     return fresh == null ? null : Duration.ofNanos(nowNanos - fresh.beganNanos);
   }

@@ -179,7 +179,7 @@ public final class StatusBoard {
     return since != null && Time.nanos() - since >= time.toNanos();
   }
 
-  /** Those of the sources that it has a status of. */
+  /** The ids of the sources that it has a status of. */
   Set<Long> ids() {
     return Set.copyOf(byId.keySet());
   }

@@ -45,7 +45,9 @@ final class ReplayClients implements AutoCloseable {
   private static final int REQUESTS_PER_CONNECTION = 100;
 
   private static final int TIMEOUT_SECONDS = 1;
-  private static final long REFUSED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** A cold loop on a busy machine takes only a few at once, and would mostly be refusing. */
+  private static final long REFUSED_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /**
    * The stores serve other gateways' clients meanwhile, so they get at most 500 replays a second.

@@ -96,12 +96,11 @@ public final class Warmup implements AutoCloseable {
 
   private void run() {
     boolean finished = false;
-    long begunNanos = Time.nanos();
     try {
       while (host.ledger.latest() == null && !closed) {
         Fiber.sleepNanos(WarmupSchedule.TICK.toNanos() / 10);
       }
-      finished = !closed && follow(firstSchedule(begunNanos));
+      finished = !closed && follow(firstSchedule());
     } catch (RuntimeException failure) {
       LOG.warn("Some requests will be slower: warming up failed: {}", failure.toString());
     } finally {
@@ -114,7 +113,7 @@ public final class Warmup implements AutoCloseable {
     }
   }
 
-  private WarmupSchedule firstSchedule(long begunNanos) {
+  private WarmupSchedule firstSchedule() {
     long uptimeNanos =
         TimeUnit.MILLISECONDS.toNanos(ManagementFactory.getRuntimeMXBean().getUptime());
     long bornNanos = Time.nanos() - uptimeNanos;
@@ -128,7 +127,8 @@ public final class Warmup implements AutoCloseable {
               ? Long.MAX_VALUE
               : answered < QuerySampler.LEAST_QUERIES ? 0 : answered;
     }
-    return new WarmupSchedule(bornNanos, begunNanos, first, heldForQueries);
+    boolean withCluster = heldForQueries > 0 && settings.startsWithCluster().getAsBoolean();
+    return new WarmupSchedule(bornNanos, withCluster, first, heldForQueries);
   }
 
   private boolean follow(WarmupSchedule schedule) {

@@ -23,9 +23,6 @@ final class WarmupSchedule {
 
   private static final long READY_WITHIN_NANOS = Duration.ofSeconds(19).toNanos();
 
-  /** A gateway that has waited so long for the ledger starts with its cluster, and gets longer. */
-  private static final long LEDGER_LATE_NANOS = Duration.ofSeconds(1).toNanos();
-
   private static final long CLUSTER_READY_WITHIN_NANOS = Duration.ofSeconds(28).toNanos();
 
   /** What a gateway has for replaying if its cluster or its copy was late. */
@@ -80,14 +77,13 @@ final class WarmupSchedule {
 
   /**
    * @param bornNanos when the process started
-   * @param askedNanos since when it has asked the ledger for its first catalog
+   * @param withCluster whether the whole cluster is starting, which gives it longer
    * @param heldForQueries the replays that it is held back for, or 0
    */
-  WarmupSchedule(long bornNanos, long askedNanos, Observation first, long heldForQueries) {
+  WarmupSchedule(long bornNanos, boolean withCluster, Observation first, long heldForQueries) {
     this.heldForQueries = heldForQueries;
     holding = first.hasData && heldForQueries > 0;
     copyByNanos = first.nanos + COPY_WITHIN_NANOS;
-    boolean withCluster = first.nanos - askedNanos > LEDGER_LATE_NANOS;
     readyByNanos = bornNanos + (withCluster ? CLUSTER_READY_WITHIN_NANOS : READY_WITHIN_NANOS);
     busyNanos = first.nanos;
     last = first;

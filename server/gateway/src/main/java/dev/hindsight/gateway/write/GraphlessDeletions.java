@@ -90,7 +90,7 @@ final class GraphlessDeletions implements AutoCloseable {
     rank--;
   }
 
-  /** That of a named store which has no other. Nothing needs to be looked up then. */
+  /** The graph of a named store which has no other. Nothing needs to be looked up then. */
   private @Nullable Slice soleGraph(Reads reads) {
     if (only == null
         || (call.catalog().homes().claimants() & only.mask()) != 0

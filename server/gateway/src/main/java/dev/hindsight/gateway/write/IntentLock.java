@@ -98,7 +98,10 @@ final class IntentLock implements AutoCloseable {
     giveWhile((claim, catalog) -> isInTheWay(write, claim, catalog));
   }
 
-  /** The same for a load into some stores, and what goes with it. */
+  /**
+   * Waits while another update has claimed what a load into some stores, or the rest of its write,
+   * may change.
+   */
   void give(long stores, Write rest) {
     giveWhile((claim, catalog) -> (claim.stores & stores) != 0 || isInTheWay(rest, claim, catalog));
   }

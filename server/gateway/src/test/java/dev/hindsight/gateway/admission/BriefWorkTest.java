@@ -41,7 +41,9 @@ class BriefWorkTest extends Simulation {
 
   /** Seconds count from after this. */
   private void warmUp() {
-    IntStream.range(0, 200).forEach(at -> after(at * MILLI * 10, () -> arrive("a")));
+    for (long at = 0; at < Thresholds.WARMING_NANOS + SECOND; at += 100 * MILLI) {
+      after(at, () -> arrive("a"));
+    }
     run();
     now += Thresholds.WARMING_NANOS;
     startNanos = now;
@@ -237,11 +239,35 @@ class BriefWorkTest extends Simulation {
 
   @Test
   void aNewProcessThatIsSlowForSomeSecondsRefusesNobody() {
+    assertASlowStartRefusesNobody();
+  }
+
+  private void assertASlowStartRefusesNobody() {
     costNanos = SECOND / 400;
     offer("a", 500.0 / CAPACITY, 0, 10);
     after(3 * SECOND, () -> costNanos = SECOND / CAPACITY);
     run();
     assertEquals(List.of(), refused);
+  }
+
+  @Test
+  void norDoesOneThatHadAFewRequestsLongBefore() {
+    IntStream.range(0, 200).forEach(at -> after(at * MILLI * 10, () -> arrive("a")));
+    run();
+    now += 2 * Thresholds.WARMING_NANOS;
+    assertASlowStartRefusesNobody();
+  }
+
+  /** It serves 250 a second at first, and 50 more in each second. */
+  @Test
+  void norDoesOneThatTakesEightSecondsToCatchUp() {
+    for (int second = 0; second < 12; second++) {
+      long nanos = SECOND / (250 + 50 * second);
+      after(second * SECOND, () -> costNanos = nanos);
+    }
+    offer("a", 450.0 / CAPACITY, 0, 15);
+    run();
+    assertEquals(0, refused.size());
   }
 
   @Test

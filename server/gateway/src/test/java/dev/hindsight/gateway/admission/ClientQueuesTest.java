@@ -3,7 +3,6 @@ package dev.hindsight.gateway.admission;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.gateway.admission.Admission.Kind;
 import dev.hindsight.wire.Fiber;
@@ -23,41 +22,14 @@ class ClientQueuesTest {
       new Admission(loops, _ -> CompletableFuture.completedFuture(false));
 
   /** A young request. All have the same client. */
-  private final class Request extends Job {
-    private final long leftNanos;
-
+  private final class Request extends StubJob {
     Request(long leftNanos) {
-      super(
-          ClientQueuesTest.this.admission, loops.next(), "a", () -> "a", Double.POSITIVE_INFINITY);
-      this.leftNanos = leftNanos;
-    }
-
-    @Override
-    public boolean mayRefuse() {
-      return true;
+      super(ClientQueuesTest.this.admission, loops.next(), 0, leftNanos);
     }
 
     @Override
     protected long ageNanos() {
       return 0;
-    }
-
-    @Override
-    protected long leftNanos() {
-      return leftNanos;
-    }
-
-    @Override
-    protected void await(CompletableFuture<?> permit) {
-      Fiber.await(permit);
-    }
-
-    @Override
-    protected void stop(HindsightException refusal) {}
-
-    @Override
-    protected boolean isAnswering() {
-      return false;
     }
   }
 

@@ -3,7 +3,6 @@ package dev.hindsight.gateway.admission;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission.Kind;
@@ -28,12 +27,11 @@ class DistantLedgerTest {
 
   private CompletableFuture<Boolean> nextRound = new CompletableFuture<>();
 
-  private final class Request extends Job {
+  private final class Request extends StubJob {
     private final VirtualLoop loop;
-    private final long arrivalNanos = Time.nanos();
 
     Request(Admission admission, VirtualLoop loop) {
-      super(admission, loop, "a", () -> "a", Double.POSITIVE_INFINITY);
+      super(admission, loop, Time.nanos(), 10 * SECOND);
       this.loop = loop;
     }
 
@@ -49,34 +47,6 @@ class DistantLedgerTest {
       } finally {
         close();
       }
-    }
-
-    @Override
-    public boolean mayRefuse() {
-      return isRefusable();
-    }
-
-    @Override
-    protected long ageNanos() {
-      return Time.nanos() - arrivalNanos;
-    }
-
-    @Override
-    protected long leftNanos() {
-      return 10 * SECOND - ageNanos();
-    }
-
-    @Override
-    protected void await(CompletableFuture<?> permit) {
-      Fiber.await(permit);
-    }
-
-    @Override
-    protected void stop(HindsightException refusal) {}
-
-    @Override
-    protected boolean isAnswering() {
-      return false;
     }
   }
 

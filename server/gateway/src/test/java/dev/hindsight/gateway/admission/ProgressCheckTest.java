@@ -3,7 +3,6 @@ package dev.hindsight.gateway.admission;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission.Kind;
 import dev.hindsight.wire.Fiber;
@@ -15,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class ProgressCheckTest {
   private static final long MILLI = 1_000_000;
   private static final long SECOND = 1000 * MILLI;
-  private static final long NOT_REFUSED = -1;
+  private static final long NOT_REFUSED = StubJob.NOT_STOPPED;
   private static final int PAGES = 9;
   private static final long PAGE_WORK_NANOS = 10 * MILLI;
 
@@ -28,58 +27,25 @@ class ProgressCheckTest {
   private boolean hasCompany = true;
   private boolean wasRefusedBefore = true;
 
-  private final class Request extends Job {
-    private final long arrivalNanos = Time.nanos();
-    private long refusedAtNanos = NOT_REFUSED;
-
+  private final class Request extends StubJob {
     Request(Admission admission, VirtualLoop loop) {
-      super(admission, loop, "a", () -> "a", Double.POSITIVE_INFINITY);
+      super(admission, loop, Time.nanos(), ProgressCheckTest.this.timeoutNanos);
       enter(Kind.LIGHT, () -> {});
     }
 
     long run() {
       if (!isQuery) {
         Fiber.sleepNanos(5 * SECOND);
-        return refusedAtNanos;
+        return stoppedAtNanos;
       }
       foresee("search");
       Fiber.sleepNanos(snapshotNanos);
       runs().weigh("search", 0);
-      for (int page = 0; page < PAGES && refusedAtNanos == NOT_REFUSED; page++) {
+      for (int page = 0; page < PAGES && !isStopped(); page++) {
         Fiber.sleepNanos(pageNanos);
         worked(PAGE_WORK_NANOS);
       }
-      return refusedAtNanos;
-    }
-
-    @Override
-    public boolean mayRefuse() {
-      return isRefusable();
-    }
-
-    @Override
-    protected long ageNanos() {
-      return Time.nanos() - arrivalNanos;
-    }
-
-    @Override
-    protected long leftNanos() {
-      return timeoutNanos - ageNanos();
-    }
-
-    @Override
-    protected void await(CompletableFuture<?> permit) {
-      Fiber.await(permit);
-    }
-
-    @Override
-    protected void stop(HindsightException refusal) {
-      refusedAtNanos = ageNanos();
-    }
-
-    @Override
-    protected boolean isAnswering() {
-      return false;
+      return stoppedAtNanos;
     }
   }
 
@@ -103,7 +69,7 @@ class ProgressCheckTest {
     }
     try (Request other = new Request(admission, loop)) {
       if (wasRefusedBefore) {
-        other.wasRefused("too many requests are waiting");
+        other.client().wasRefused("too many requests are waiting");
       }
       if (!hasCompany) {
         other.close();

@@ -25,7 +25,9 @@ class ProxyQueueTest {
   private final LongSummaryStatistics answers = new LongSummaryStatistics();
   private int refused;
   private int refusedOnceSettled;
+  private int refusedWrites;
   private long pauseNanos;
+  private long writeCost = COST;
 
   /** The proxy's clock is a year ahead, and counts whole milliseconds. */
   private LongUnaryOperator clock = nanos -> nanos / MILLI * MILLI + 365 * 86_400 * SECOND;
@@ -34,15 +36,18 @@ class ProxyQueueTest {
     Random random = new Random(1);
     ProxyQueue queue = new ProxyQueue(clock.applyAsLong(0), 0);
     long now = 0;
+    int requests = 0;
     for (long due = 0; due < END; ) {
       now = Math.max(now, due);
       now += Math.max(0, pauseNanos - now % (10 * SECOND));
-      if (queue.sheds(clock.applyAsLong(due), now)) {
+      boolean isWrite = ++requests % 20 == 0;
+      if (queue.sheds(clock.applyAsLong(due), isWrite, now)) {
+        refusedWrites += isWrite ? 1 : 0;
         now += COST / 10;
         refused++;
         refusedOnceSettled += due > SETTLED ? 1 : 0;
       } else {
-        now += COST;
+        now += isWrite ? writeCost : COST;
         if (due > SETTLED) {
           answers.accept(now - due);
         }
@@ -62,6 +67,16 @@ class ProxyQueueTest {
     offer(load);
     assertTrue(answers.getMax() < 40 * MILLI, answers.toString());
     assertTrue(answers.getCount() > served * (END - SETTLED) / COST, answers.toString());
+    assertEquals(0, refusedWrites);
+  }
+
+  /** A write holds a connection for as long as twenty queries do. */
+  @Test
+  void writesThatFillTheConnectionsByThemselvesAreRefusedToo() {
+    writeCost = 20 * COST;
+    offer(2);
+    assertTrue(answers.getMax() < 40 * MILLI, answers.toString());
+    assertTrue(answers.getCount() > 0.35 * (END - SETTLED) / COST, answers.toString());
   }
 
   @ParameterizedTest
@@ -94,12 +109,26 @@ class ProxyQueueTest {
     ProxyQueue queue = new ProxyQueue(0, 0);
     ArrayDeque<Long> sent = new ArrayDeque<>(Collections.nCopies(16, 0L));
     for (long now = 0; now < END; ) {
-      refused += queue.sheds(sent.remove(), now) ? 1 : 0;
+      refused += queue.sheds(sent.remove(), false, now) ? 1 : 0;
       now += (long) (random.nextExponential() * (double) (now % SECOND) / 100);
       now += COST;
       sent.add(now);
     }
     assertEquals(0, refused);
+  }
+
+  /** One of hundreds of gateways is offered 100 a second, and its few connections carry 60. */
+  @Test
+  void aSmallShareOfALongQueueIsRefusedInTime() {
+    Random random = new Random(1);
+    ProxyQueue queue = new ProxyQueue(0, 0);
+    long longestWait = 0;
+    for (long due = 0, now = 0; due < END; due += (long) (random.nextExponential() * 10 * MILLI)) {
+      now = Math.max(now, due);
+      longestWait = Math.max(longestWait, now - due);
+      now += queue.sheds(due, false, now) ? MILLI : SECOND / 60;
+    }
+    assertTrue(longestWait < 750 * MILLI, longestWait / MILLI + " ms");
   }
 
   @Test

@@ -48,7 +48,7 @@ class ShapeCostsTest {
   @Test
   void aFirstRunThatWasRefusedDoesNotMakeItsShapeQuick() {
     costs.weigh("a", 0, analyst).end(12 * MILLI, false, false);
-    assertTrue(costs.weigh("a", 0, analyst).isSlow());
+    assertTrue(costs.weigh("a", 0, analyst).seemsSlow());
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.hindsight.gateway.admission;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission.Kind;
@@ -68,19 +67,14 @@ class StarvedLoopTest {
   }
 
   /** Goes through admission as a gateway's query does. */
-  private static final class Request extends Job {
+  private static final class Request extends StubJob {
     private final Host host;
     private final Shape shape;
-    private final long arrivalNanos;
-
-    /** A request that is stopped is answered at once, and its work ends at its next step. */
-    private Outcome stopped;
 
     Request(Admission admission, Host host, Shape shape, long arrivalNanos) {
-      super(admission, host.loop, "a", () -> "a", Double.POSITIVE_INFINITY);
+      super(admission, host.loop, arrivalNanos, TIMEOUT);
       this.host = host;
       this.shape = shape;
-      this.arrivalNanos = arrivalNanos;
     }
 
     Outcome answer(boolean fromView) {
@@ -98,8 +92,8 @@ class StarvedLoopTest {
           takeSnapshot();
         }
         for (int step = 0; step < (fromView ? VIEW_STEPS : shape.steps); step++) {
-          if (stopped != null) {
-            return stopped;
+          if (isStopped()) {
+            return stopped();
           }
           host.compute(shape.workNanos / shape.steps);
           worked(0);
@@ -108,11 +102,16 @@ class StarvedLoopTest {
         runs().ran(true);
         answered = true;
       } catch (Refusal refusal) {
-        wasRefused(refusal.getMessage());
+        client().wasRefused(refusal.getMessage());
       } finally {
         close();
       }
-      return stopped != null ? stopped : new Outcome(shape, answered, ageNanos());
+      return isStopped() ? stopped() : new Outcome(shape, answered, ageNanos());
+    }
+
+    /** A request that is stopped is answered at once, and its work ends at its next step. */
+    private Outcome stopped() {
+      return new Outcome(shape, false, stoppedAtNanos);
     }
 
     private void takeSnapshot() {
@@ -120,38 +119,6 @@ class StarvedLoopTest {
       long nanos = (long) (5 * MILLI / host.speed / host.coreShare);
       var _ = host.loop.schedule(() -> snapshot.complete(true), nanos, TimeUnit.NANOSECONDS);
       waitForOthers(() -> await(Fiber.soon(snapshot)));
-    }
-
-    @Override
-    public boolean mayRefuse() {
-      return isRefusable();
-    }
-
-    @Override
-    protected long ageNanos() {
-      return Time.nanos() - arrivalNanos;
-    }
-
-    @Override
-    protected long leftNanos() {
-      return arrivalNanos + TIMEOUT - Time.nanos();
-    }
-
-    @Override
-    protected void await(CompletableFuture<?> permit) {
-      Fiber.await(permit);
-    }
-
-    @Override
-    protected void stop(HindsightException refusal) {
-      if (stopped == null) {
-        stopped = new Outcome(shape, false, ageNanos());
-      }
-    }
-
-    @Override
-    protected boolean isAnswering() {
-      return false;
     }
   }
 

@@ -10,13 +10,14 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Region;
 import dev.hindsight.core.Term;
-import dev.hindsight.core.Time;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.admission.WriteGate;
 import dev.hindsight.query.Congestion;
 import dev.hindsight.query.Query;
+import dev.hindsight.sparql.ParsedQuery;
+import dev.hindsight.sparql.Queries;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.RunQueue;
 import io.netty.util.concurrent.EventExecutor;
@@ -406,21 +407,24 @@ class CallTest extends OnOneCall {
 
     EventExecutor loop = server.loops().next();
     assumeFalse(
-        loop.submit(() -> RunQueue.of(loop).wasShortOfCore(Time.nanos())).get(),
+        loop.submit(() -> RunQueue.of(loop).wasLatelyShortOfCore()).get(),
         "a starved loop judges every run of such a shape as a heavy one");
     assertEquals("false", answer);
   }
 
+  /** Its shape is new, since a starved loop refuses one that has been heavy before it runs. */
   @Test
   void aRefusalInTheMiddleOfARunStandsThoughAnOperatorSwallowsIt() throws Exception {
     runSlowly(3);
     fill(heavy());
+    ParsedQuery unknown = Queries.parse("ASK { ?s ?p ?s }", null);
 
     String answer =
-        ask(
+        askYoung(
             call -> {
+              Query query = call.queries().admit(unknown, unknown.dataset());
               try {
-                admit(call).congestion().worked(TimeUnit.SECONDS.toNanos(1));
+                query.congestion().worked(TimeUnit.SECONDS.toNanos(1));
               } catch (HindsightException _) {
                 return "went on";
               }

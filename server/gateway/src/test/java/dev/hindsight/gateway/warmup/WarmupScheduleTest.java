@@ -18,6 +18,7 @@ class WarmupScheduleTest {
   private long requests;
   private long replayed;
   private boolean hasData = true;
+  private boolean withCluster;
   private boolean loading;
   private boolean fillsViews;
   private double copySecond;
@@ -37,7 +38,7 @@ class WarmupScheduleTest {
   }
 
   private double readySecond(long heldForQueries) {
-    schedule = new WarmupSchedule(0, 2 * SECOND, now(), heldForQueries);
+    schedule = new WarmupSchedule(0, withCluster, now(), heldForQueries);
     while (schedule.holdsBack()) {
       tick();
     }
@@ -60,8 +61,8 @@ class WarmupScheduleTest {
   }
 
   @Test
-  void aGatewayThatStartsWithItsClusterTakesLonger() {
-    nanos = 6 * SECOND;
+  void aGatewayThatStartsWithItsClusterTakesLongerHoweverSoonTheLedgerAnswers() {
+    withCluster = true;
     assertEquals(28, readySecond(Long.MAX_VALUE));
   }
 
@@ -73,7 +74,7 @@ class WarmupScheduleTest {
 
   @Test
   void aBurstPausesTheReplayAndTrafficEndsTheHold() {
-    schedule = new WarmupSchedule(0, 2 * SECOND, now(), Long.MAX_VALUE);
+    schedule = new WarmupSchedule(0, withCluster, now(), Long.MAX_VALUE);
     requests += 3;
     assertEquals(Step.REPLAY, tick());
     assertTrue(schedule.holdsBack());

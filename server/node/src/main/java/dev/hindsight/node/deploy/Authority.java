@@ -73,7 +73,7 @@ public final class Authority {
     }
   }
 
-  /** The same name and key with a later end. Both trust what either has issued. */
+  /** This authority's name and key with a later end. Both trust what either has issued. */
   Authority renewed(Secrets into) throws IOException {
     try {
       PublicKey known =

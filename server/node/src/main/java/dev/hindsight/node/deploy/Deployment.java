@@ -37,7 +37,7 @@ public final class Deployment {
     return create(folder, topology, settings, hosts, httpPort, index -> nameOf(index, hosts));
   }
 
-  /** The same, with a name for the node on each host. */
+  /** Creates the folder, with a name for the node on each host. */
   public static ClusterConfig create(
       Path folder,
       Topology topology,

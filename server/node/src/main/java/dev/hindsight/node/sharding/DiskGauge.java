@@ -1,16 +1,15 @@
 package dev.hindsight.node.sharding;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.hindsight.core.Background;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.replica.ShardSize;
+import dev.hindsight.storage.SpareMemory;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +44,6 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
   private long countedAtFreeBytes = -1;
   private long heldBytes;
   private long keptBytes;
-  private long memoryBytes;
 
   public DiskGauge(NodeConfig self, Path folder, Supplier<List<ShardSize>> shards) {
     this.self = self;
@@ -66,10 +64,6 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
   }
 
   private DiskReport read() {
-    if (memoryBytes == 0) {
-      memoryBytes =
-          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    }
     try {
       long freeBytes = folder.toFile().getUsableSpace();
       if (Math.abs(freeBytes - countedAtFreeBytes) > freeBytes / FREE_PER_TRIFLE) {
@@ -83,7 +77,7 @@ public final class DiskGauge implements Network.Handler, AutoCloseable {
           freeBytes,
           heldBytes,
           keptBytes,
-          memoryBytes,
+          SpareMemory.TOTAL_BYTES,
           shards.get().stream().collect(Collectors.toMap(ShardSize::shard, size -> size)));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

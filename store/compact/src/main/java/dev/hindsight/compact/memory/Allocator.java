@@ -1,6 +1,6 @@
 package dev.hindsight.compact.memory;
 
-import dev.hindsight.storage.NativeMemory;
+import dev.hindsight.core.NativeMemory;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.Comparator;

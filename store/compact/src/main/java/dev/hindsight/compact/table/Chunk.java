@@ -269,7 +269,7 @@ public final class Chunk {
     return values.code(value);
   }
 
-  /** The same for a list that is not empty, and a value's {@linkplain #codeOf code}. */
+  /** Like {@link #find}, for a list that is not empty, and a value's {@linkplain #codeOf code}. */
   int findCode(long list, int code) {
     if (code < 0) {
       return NO_MEMBER;
@@ -328,7 +328,10 @@ public final class Chunk {
     markAnew();
   }
 
-  /** The same for many, which are sorted. All count as loud, since finding each would be slow. */
+  /**
+   * Takes many changes after its floor, which are sorted. All count as loud, since finding each
+   * would be slow.
+   */
   void change(Entries run) {
     if (changeCount() == 0) {
       changedNanos = ScaledTime.nanos();

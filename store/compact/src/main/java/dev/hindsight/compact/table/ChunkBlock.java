@@ -1,6 +1,6 @@
 package dev.hindsight.compact.table;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 
 /** A chunk whose keys are objects. */
 record ChunkBlock(Chunk identity, TableScan scan) implements ShardView.Block {

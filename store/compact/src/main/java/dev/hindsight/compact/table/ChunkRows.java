@@ -1,6 +1,6 @@
 package dev.hindsight.compact.table;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -236,7 +236,7 @@ final class ChunkRows {
     }
   }
 
-  /** The same for about so many, in a time that does not grow with their number. */
+  /** Passes over about so many rows, in a time that does not grow with their number. */
   long jump(long most) {
     long ahead = most - (count - index);
     if (ahead <= MOST_WALKED

@@ -2,7 +2,7 @@ package dev.hindsight.compact.table;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ public final class PatternCursor implements ShardView.Cursor {
   /** A look-up costs about as much as passing over so many rows. */
   private static final int ROWS_PER_LOOK_UP = 8;
 
-  /** And as much as the {@link KeyFilters} take to rule out so many tables. */
+  /** A look-up costs about as much as the {@link KeyFilters} take to rule out so many tables. */
   private static final int TABLES_PER_LOOK_UP = 256;
 
   private static final int MOST_SUBJECTS = 1 << 18;

@@ -3,7 +3,7 @@ package dev.hindsight.compact.table;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.compact.memory.Memory;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -101,7 +101,7 @@ public final class Table {
     chunks[indexOf(pair)].change(pair, time, source, sources);
   }
 
-  /** The same for many, which are sorted. It may keep them. */
+  /** Takes many changes, which are sorted. It may keep them. */
   void change(Entries run) {
     shared.changesTaken.addAndGet(run.size);
     for (int from = 0, to; from < run.size; from = to) {

@@ -1,6 +1,6 @@
 package dev.hindsight.compact.table;
 
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

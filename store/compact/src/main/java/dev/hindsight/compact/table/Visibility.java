@@ -91,7 +91,7 @@ public final class Visibility {
     return !cleared || all != null;
   }
 
-  /** The same within some graphs, or all. */
+  /** Whether every row of a chunk counts within some graphs, or all, but for its changes. */
   boolean seesAll(Chunk chunk, int @Nullable [] graphs) {
     int[] all = chunk.rowSources.all();
     return seesAll(chunk)

@@ -10,7 +10,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

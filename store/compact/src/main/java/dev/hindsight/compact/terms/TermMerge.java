@@ -9,7 +9,7 @@ import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Slice;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

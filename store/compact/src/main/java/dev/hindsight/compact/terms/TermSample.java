@@ -1,7 +1,7 @@
 package dev.hindsight.compact.terms;
 
 import dev.hindsight.core.Slice;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

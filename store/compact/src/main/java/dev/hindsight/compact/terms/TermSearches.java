@@ -2,7 +2,7 @@ package dev.hindsight.compact.terms;
 
 import dev.hindsight.compact.memory.Workers;
 import dev.hindsight.core.Slice;
-import dev.hindsight.storage.QuadSource;
+import dev.hindsight.quads.QuadSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -65,7 +65,7 @@ public final class RemoteLedger implements LedgerClient {
     return connect(network, members, relays, null);
   }
 
-  /** The same for a node that may be a gateway, whose witness then records each write. */
+  /** A client for a node that may be a gateway, whose witness then records each write. */
   public static LedgerClient connect(
       Network network,
       List<String> members,

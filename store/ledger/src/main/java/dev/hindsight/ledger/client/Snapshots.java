@@ -149,8 +149,8 @@ public final class Snapshots {
   }
 
   /**
-   * The same, but it fails as {@code OVERLOADED} if this node is behind, or turns out to be. While
-   * the ledger stays out of reach, it fails long before its own round does.
+   * Takes a snapshot, but fails as {@code OVERLOADED} if this node is behind, or turns out to be.
+   * While the ledger stays out of reach, it fails long before its own round does.
    */
   public CompletableFuture<Catalog> takeUnlessBehind() {
     if (behind) {

@@ -107,7 +107,7 @@ public final class Keeper implements Network.Handler {
     return firstEra;
   }
 
-  /** The same of the ledger, once that has told this process. */
+  /** The {@link FirstEra} of the ledger, once that has told this process. */
   public long ledgersFirstEra() {
     return ledgersFirstEra;
   }

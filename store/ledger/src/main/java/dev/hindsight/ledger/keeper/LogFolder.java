@@ -117,7 +117,7 @@ final class LogFolder implements AutoCloseable {
     records.forEach(this::note);
   }
 
-  /** The same for entries that follow its last, which need not be read back. */
+  /** Writes and syncs entries that follow its last, which need not be read back. */
   void appendEntries(List<Entry> entries) throws IOException {
     List<byte[]> records = new ArrayList<>(entries.size());
     LogOutline next = requireNonNull(outline);

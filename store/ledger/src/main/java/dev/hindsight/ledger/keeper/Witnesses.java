@@ -41,7 +41,10 @@ public record Witnesses(
         && silent + Math.max(empty, (keepers.size() - 1) / 2) <= keepers.size() / 2;
   }
 
-  /** The same in a new cluster, whose keepers are empty until they are first sent the log. */
+  /**
+   * Whether enough keepers are heard in a new cluster, whose keepers are empty until they are first
+   * sent the log.
+   */
   public boolean hearsNew(List<String> keepers) {
     return keepers.stream().allMatch(this::answers)
         || (areAllPresent(keepers) && keepers.stream().noneMatch(this::hasLog));

@@ -131,8 +131,9 @@ final class FailureDetector {
   }
 
   /**
-   * The same for a write to these nodes. Silence with no error is mostly a short pause, or a fault
-   * of one link, and a write that is proposed meanwhile is acknowledged as soon as that ends.
+   * Whether a majority is up for a write to these nodes. Silence with no error is mostly a short
+   * pause, or a fault of one link, and a write that is proposed meanwhile is acknowledged as soon
+   * as that ends.
    */
   Verdict forWrite(List<String> names, int shard, long sinceMicros) {
     Verdict verdict = ofMajority(names, shard, sinceMicros);

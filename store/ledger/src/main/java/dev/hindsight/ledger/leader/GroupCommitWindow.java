@@ -4,17 +4,19 @@ package dev.hindsight.ledger.leader;
  * The pace of entries. An entry costs each member and keeper that takes it a wake-up and a sync,
  * which is hundreds of times what a command costs. So while writes overlap, entries are spaced by a
  * gap that grows with the numbers of keepers and gateways, and more steeply if cores are short. A
- * lone writer never waits, and no query ever does. See journal/lockstep.md.
+ * lone writer never waits, and no query ever does. See journal/lockstep.md and
+ * journal/cost-of-an-entry.md.
  */
 final class GroupCommitWindow {
   /** Under load, so long at most a node goes without what nobody waits for it to have. */
   static final long SLACK_MICROS = 200_000;
 
-  // With cores to spare, the gap is about what an entry takes to settle, so it delays little.
+  // With cores to spare, the gap is about what an entry takes to settle, so it delays little. It
+  // also bounds what keepers spend on entries, at about one core for all.
   private static final long SPARE_MICROS = 1_000;
-  private static final long SPARE_MICROS_PER_KEEPER = 30;
+  private static final long SPARE_MICROS_PER_KEEPER = 90;
 
-  private static final long FULL_MICROS = 8_000;
+  private static final long FULL_MICROS = 14_000;
   private static final long FULL_MICROS_PER_KEEPER = 110;
 
   /** Each gateway gets an entry's writes as one block of the feed, and small ones pack badly. */

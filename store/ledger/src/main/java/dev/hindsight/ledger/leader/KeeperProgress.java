@@ -27,7 +27,9 @@ final class KeeperProgress {
   /** The index for which someone is waiting. {@link QuorumSelector} sets it. */
   long wanted;
 
-  /** The same for the mark of a write to one of its own stores, which is that write's last wait. */
+  /**
+   * The index whose mark a write to one of its own stores awaits. That is the write's last wait.
+   */
   long marked;
 
   /** The last entry with commands when it was last called, and that time. */

@@ -7,7 +7,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.log.Entry;
@@ -144,7 +143,6 @@ public final class Leader {
   private CompletableFuture<Outcome> turnAway(Command command, CommandGate.Obstacle obstacle) {
     boolean late =
         obstacle.mayPass()
-            && context.network().level() >= Release.SECOND_LEVEL
             && (command instanceof Command.Commit
                 || command instanceof Command.Abort
                 || command instanceof Command.Recall);

@@ -98,7 +98,8 @@ final class LogReplicator {
   }
 
   /**
-   * The same for one node. It is 0 unless that has caught up, in this era, and knows its stores.
+   * The index through which one node holds the log. It is 0 unless that has caught up, in this era,
+   * and knows its stores.
    */
   long reached(String node) {
     KeeperProgress progress = cursors.get(node);

@@ -45,16 +45,6 @@ public record Lineage(List<Position> earlier, Position last) {
         .reduce(0, Math::max);
   }
 
-  /** The index of the entry that began its last era. */
-  public long eraStart() {
-    return 1
-        + earlier.reversed().stream()
-            .filter(end -> end.era() != last.era())
-            .mapToLong(Position::index)
-            .findFirst()
-            .orElse(0);
-  }
-
   /** The last position of each term. */
   public Stream<Position> ends() {
     return Stream.concat(earlier.stream(), Stream.of(last));

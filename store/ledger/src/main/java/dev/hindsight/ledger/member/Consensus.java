@@ -40,7 +40,7 @@ public interface Consensus {
     SOUND,
     /** It has been waiting for its disk for a moment. */
     STALLED,
-    /** The same for seconds. */
+    /** It has been waiting for its disk for seconds. */
     FROZEN,
     /** Its log has failed, and the disk still does not work. It may answer readers. */
     FAILED,

@@ -17,7 +17,7 @@ final class Images {
   /** An image that nobody is reading gives way after this, which bounds how often one is made. */
   private static final long REST_MICROS = 500_000;
 
-  /** And one whose readers have not all finished, after this. They sync each page. */
+  /** An image whose readers have not all finished gives way after this. They sync each page. */
   private static final long PAGE_MICROS = 3_000_000;
 
   private static final long POLL_MICROS = 20_000;

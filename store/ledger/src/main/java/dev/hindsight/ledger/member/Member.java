@@ -4,7 +4,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.ledger.keeper.KeeperMetadata;
 import dev.hindsight.ledger.keeper.StatusReport;
 import dev.hindsight.ledger.keeper.StatusRequest;
@@ -309,11 +308,6 @@ public final class Member implements Network.Handler {
 
   private void enrol(Outside outside, long era, List<MemberStatus> inside) {
     long index = inside.stream().mapToLong(MemberStatus::index).max().orElseThrow();
-    if (context.network().level() < Release.SECOND_LEVEL) {
-      long highestTerm = inside.stream().mapToLong(MemberStatus::term).max().orElseThrow();
-      join(era, highestTerm, MemberIdentity.first(context.self()).next(index));
-      return;
-    }
     Enrolment begun = outside.enrolment;
     Enrolment enrolment = begun != null && begun.era == era ? begun : new Enrolment(context, era);
     outside.enrolment = enrolment;

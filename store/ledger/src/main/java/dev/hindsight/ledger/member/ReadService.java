@@ -9,7 +9,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.leader.Announcer;
 import dev.hindsight.ledger.leader.LogStateMachine;
@@ -117,9 +116,7 @@ final class ReadService {
     }
     Encoder reply = termsFor(offset.reader()).encode(new Encoder(), question.wantsRoom());
     parent.version(offset, question.wantsTail(), reply);
-    if (context.network().level() >= Release.SECOND_LEVEL) {
-      machine.guard().own().encode(reply);
-    }
+    machine.guard().own().encode(reply);
     return CompletableFuture.completedFuture(reply.toBytes());
   }
 

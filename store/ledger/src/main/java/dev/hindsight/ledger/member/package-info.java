@@ -15,7 +15,9 @@
  *       a {@link dev.hindsight.ledger.start.ColdStart}, and they found a new era.
  *   <li>Its disk is full or failing: It stops voting, goes on answering readers, and starts again
  *       once a sync succeeds.
- *   <li>It was paused, for however long: It goes on. No answer depends on a clock.
+ *   <li>It was paused, for however long: It goes on. On several machines it answers readers only
+ *       while it has a {@link dev.hindsight.ledger.member.ReadLease}, which assumes that clocks run
+ *       at about the same rate.
  * </ul>
  */
 @NullMarked

@@ -147,7 +147,10 @@ public final class Feed {
     return between(version, Long.MAX_VALUE, MESSAGE_BYTES);
   }
 
-  /** The same up to a version, which is then the highest known. It stops once it has enough. */
+  /**
+   * What follows one version, up to a version, which is then the highest known. It stops once it
+   * has enough.
+   */
   synchronized CommitBatch between(long version, long through, long enoughBytes) {
     List<Block> blocks = new ArrayList<>();
     long bytes = 0;

@@ -6,8 +6,8 @@ import dev.hindsight.core.Encoder;
 /** The first byte of a message to a member, a relay or a keeper. Ordinals are sent: only append. */
 public enum LedgerRequest {
   /**
-   * A {@link RoundQuestion}. Gives {@link RoundTerms}, a {@link TimelineHeader} and news. From
-   * level 2, a member adds its {@link MemberIdentity}.
+   * A {@link RoundQuestion}. Gives {@link RoundTerms}, a {@link TimelineHeader} and news. A member
+   * adds its {@link MemberIdentity}.
    */
   READ,
   /** The leader's era, its {@link CommitBatch}, and the version that each store holds. */
@@ -61,25 +61,19 @@ public enum LedgerRequest {
 
   /** A history and a range of versions. Gives the {@code CommitNotes} of the first of them. */
   NOTES,
-  /**
-   * From level 2: a request between members, their era, and the sender's {@link MemberIdentity}.
-   */
+  /** A request between members, their era, and the sender's {@link MemberIdentity}. */
   GUARDED,
-  /**
-   * From level 2: an era, and the life and {@link MemberIdentity} of a process that would join it.
-   */
+  /** An era, and the life and {@link MemberIdentity} of a process that would join it. */
   ENROL,
-  /** From level 2. Gives {@link HeldVersions}. */
+  /** Gives {@link HeldVersions}. */
   HELD,
-  /** From level 2: a history, a store and a range of versions. Gives their unplaced deletes. */
+  /** A history, a store and a range of versions. Gives their unplaced deletes. */
   UNPLACED_DELETES,
-  /**
-   * From level 2, to a keeper. Gives the era that it has promised, without waiting for its disk.
-   */
+  /** To a keeper. Gives the era that it has promised, without waiting for its disk. */
   PROMISE,
-  /** From level 2, to a gateway: an era to be sealed to, if any. Gives a {@link GatewayReport}. */
+  /** To a gateway: an era to be sealed to, if any. Gives a {@link GatewayReport}. */
   HIGH_WATER,
-  /** From level 2: a version. Gives the expired idempotency keys up to it. */
+  /** A version. Gives the expired idempotency keys up to it. */
   EXPIRED_KEYS;
 
   private static final LedgerRequest[] ALL = values();

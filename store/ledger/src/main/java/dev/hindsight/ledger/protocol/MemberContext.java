@@ -60,7 +60,7 @@ public record MemberContext(
         : gateways.stream().filter(gateway -> !members.contains(gateway)).toList();
   }
 
-  /** The same future, but what depends on it runs at home. */
+  /** A future with the given one's result. What depends on it runs at home. */
   public <T> CompletableFuture<T> atHome(CompletableFuture<T> future) {
     return future.whenCompleteAsync((_, _) -> {}, this::post);
   }

@@ -4,7 +4,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.wire.Network;
 import java.util.concurrent.CompletableFuture;
 
@@ -42,7 +41,10 @@ public final class MemberGuard {
     }
   }
 
-  /** The same for a reply. After news, those of other members may have counted wrongly. */
+  /**
+   * Learns what a reply's sender knows, and fails if either has been replaced. After news, those of
+   * other members may have counted wrongly.
+   */
   public void admitReply(MemberIdentity sent, MemberIdentity peer) {
     admit(peer);
     if (!own.equals(sent)) {
@@ -63,9 +65,6 @@ public final class MemberGuard {
   public CompletableFuture<byte[]> call(
       Network network, String member, byte[] request, long timeoutMillis) {
     LogOwner callee = LogOwner.member(member);
-    if (network.level() < Release.SECOND_LEVEL) {
-      return network.call(member, callee.service(), request, timeoutMillis);
-    }
     MemberIdentity sent = own;
     return callee.call(
         network,

@@ -13,7 +13,7 @@ import dev.hindsight.core.Encoder;
 public record RoundTerms(long paceNanos, int roomPercent) {
   public static final int ALL = 100;
 
-  /** Those of a round that nobody has answered yet. */
+  /** The terms of a round that nobody has answered yet. */
   public static final RoundTerms OPEN = new RoundTerms(0, ALL);
 
   public static final RoundTerms NO_ROOM = new RoundTerms(0, 0);

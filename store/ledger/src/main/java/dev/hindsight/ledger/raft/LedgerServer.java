@@ -31,10 +31,14 @@ public final class LedgerServer implements AutoCloseable {
   private final Member member;
 
   LedgerServer(
-      Path folder, MemberContext context, SnapshotInterval snapshots, MemberFolder.Room room) {
+      Path folder,
+      MemberContext context,
+      SnapshotInterval snapshots,
+      MemberFolder.Room room,
+      EarlierFormats earlier) {
     MemberCalls members = new MemberCalls(context.network(), context.members());
     try {
-      consensus = new RatisConsensus(members, new MemberFolder(folder, room), snapshots);
+      consensus = new RatisConsensus(members, new MemberFolder(folder, room, earlier), snapshots);
     } catch (IOException failure) {
       throw new UncheckedIOException(
           "cannot use " + folder + " for the ledger: " + failure, failure);
@@ -58,7 +62,8 @@ public final class LedgerServer implements AutoCloseable {
       List<String> replicaNodes,
       Layout firstLayout,
       Consumer<List<Layout>> locator,
-      Safeguards safeguards) {
+      Safeguards safeguards,
+      EarlierFormats earlier) {
     MemberContext context =
         new MemberContext(
             network,
@@ -74,10 +79,11 @@ public final class LedgerServer implements AutoCloseable {
             // The fault checker sets this, so that its rounds take both routes on any machine.
             Integer.getInteger(
                 "hindsight.ledger.cores", Runtime.getRuntime().availableProcessors()));
-    return new LedgerServer(folder, context, SnapshotInterval.USUAL, MemberFolder.Room.OF_DISK);
+    return new LedgerServer(
+        folder, context, SnapshotInterval.USUAL, MemberFolder.Room.OF_DISK, earlier);
   }
 
-  /** The same for a cluster within one process, which needs no {@link Safeguards}. */
+  /** Starts a member of a new cluster within one process, which needs no {@link Safeguards}. */
   public static LedgerServer start(
       Path folder,
       Network network,
@@ -87,7 +93,15 @@ public final class LedgerServer implements AutoCloseable {
       Layout firstLayout,
       Consumer<List<Layout>> locator) {
     return start(
-        folder, network, loop, members, replicaNodes, firstLayout, locator, Safeguards.NONE);
+        folder,
+        network,
+        loop,
+        members,
+        replicaNodes,
+        firstLayout,
+        locator,
+        Safeguards.NONE,
+        EarlierFormats.NONE);
   }
 
   /** Whether it takes reads and writes, leads or follows a leader, and can write its log. */

@@ -14,13 +14,10 @@ import dev.hindsight.ledger.log.Proposal;
 import dev.hindsight.ledger.state.KeptLog;
 import dev.hindsight.ledger.state.LedgerState;
 import java.io.File;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -81,7 +78,7 @@ final class MemberFolder implements AutoCloseable {
   /** The synced name of the file that takes entries. Ratis ends it before it begins another. */
   private @Nullable File openLog;
 
-  MemberFolder(Path folder, Room room) throws IOException {
+  MemberFolder(Path folder, Room room, EarlierFormats earlier) throws IOException {
     this.room = room;
     raft = folder.resolve("raft-" + FORMAT);
     damaged = folder.resolve("damaged");
@@ -114,8 +111,8 @@ final class MemberFolder implements AutoCloseable {
           ErrorCode.CONFLICT, folder + " is in use by another ledger member");
     }
     try {
-      if (!found.isEmpty() && groupsIn(raft).isEmpty()) {
-        legacyImage = LegacyFolder.read(found.getFirst());
+      if (!found.isEmpty() && StoredLog.groupsIn(raft).isEmpty()) {
+        legacyImage = earlier.read(found.getFirst());
       }
     } catch (IOException | RuntimeException failure) {
       lock.close();
@@ -139,21 +136,12 @@ final class MemberFolder implements AutoCloseable {
     return raft.resolve(groupOf(era).getUuid().toString());
   }
 
-  /** In the order of their eras. */
-  static List<Path> groupsIn(Path folder) throws IOException {
-    return Files.notExists(folder)
-        ? List.of()
-        : Folders.list(folder).stream()
-            .filter(group -> group.getFileName().toString().matches("[0-9a-f-]{36}"))
-            .toList();
-  }
-
   /**
    * The log, with entries that may not have been committed. It changes no file. What follows damage
    * is left out, as a start allows for.
    */
   Optional<KeptLog> read() throws IOException {
-    List<Path> groups = groupsIn(raft);
+    List<Path> groups = StoredLog.groupsIn(raft);
     if (groups.isEmpty()) {
       return legacyImage.map(KeptLog::of);
     }
@@ -197,7 +185,7 @@ final class MemberFolder implements AutoCloseable {
     logFolders = List.of();
     syncedNames = new String[0];
     openLog = null;
-    for (Path group : groupsIn(raft)) {
+    for (Path group : StoredLog.groupsIn(raft)) {
       if (!group.equals(folderOf(era))) {
         discard(group);
       }
@@ -217,7 +205,7 @@ final class MemberFolder implements AutoCloseable {
 
   /** Ratis gives each transfer of a snapshot a new folder, and leaves it if the transfer fails. */
   void dropTransfers() throws IOException {
-    for (Path group : groupsIn(raft)) {
+    for (Path group : StoredLog.groupsIn(raft)) {
       FileUtils.deleteFully(group.resolve("tmp"));
     }
   }
@@ -259,20 +247,6 @@ final class MemberFolder implements AutoCloseable {
         .anyMatch(
             cause ->
                 cause instanceof HindsightException known && known.code() == ErrorCode.TOO_NEW);
-  }
-
-  /** Whether the operating system refused a call, which says nothing about what the files hold. */
-  static boolean isOfTheSystem(Throwable failure) {
-    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-        .anyMatch(
-            cause ->
-                cause instanceof IOException
-                    && !(cause instanceof NoSuchFileException)
-                    && !(cause instanceof FileNotFoundException)
-                    && (cause instanceof FileSystemException
-                        || Arrays.stream(cause.getStackTrace())
-                            .limit(1)
-                            .anyMatch(StackTraceElement::isNativeMethod)));
   }
 
   /**

@@ -64,7 +64,7 @@ final class RaftFiles {
             reader.andThen(this::add));
         whole = namedEnd() < 0 || namedEnd() == lastIndex;
       } catch (IOException | IllegalStateException failure) {
-        if (MemberFolder.isOfTheSystem(failure)) {
+        if (StoredLog.isOfTheSystem(failure)) {
           throw failure;
         }
       }

@@ -125,7 +125,7 @@ final class RatisConsensus implements Consensus, AutoCloseable {
         }
         if (!wasWritable
             || !folder.isWritable()
-            || MemberFolder.isOfTheSystem(failure)
+            || StoredLog.isOfTheSystem(failure)
             || failures > TRIES_BEFORE_SETTING_ASIDE) {
           throw new IOException("the ledger's disk is full or failing: " + failure, failure);
         }

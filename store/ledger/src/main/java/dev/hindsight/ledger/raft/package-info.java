@@ -28,7 +28,7 @@
  *       era.
  *   <li>Its disk is full or failing: It stops voting and acknowledging, goes on answering readers,
  *       and returns once a sync succeeds.
- *   <li>It was paused, for however long: It goes on. No answer depends on a clock.
+ *   <li>It was paused, for however long: It goes on. No vote or append depends on a clock.
  * </ul>
  *
  * <h2>On disk</h2>

@@ -6,7 +6,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.ledger.ShardCommits;
 import dev.hindsight.ledger.client.FollowedCatalog;
 import dev.hindsight.ledger.client.LookUp;
@@ -50,13 +49,11 @@ public final class Relay {
   private final SharedAnswer<Boolean> syncs = new SharedAnswer<>();
   private final AtomicBoolean confirming = new AtomicBoolean();
   private final AtomicLong pushedFor = new AtomicLong();
-  private final Network network;
   private final MemberCalls quickestFirst;
   private final Snapshots snapshots;
   private final FeedService parent;
 
   private Relay(Network network, MemberCalls readers) {
-    this.network = network;
     Scheduler home = new Scheduler.Loop(LoopTimers.current());
     pacer = new Pacer(home::nanos, Runtime.getRuntime().availableProcessors());
     quickestFirst = new MemberCalls(network, readers.names());
@@ -162,7 +159,7 @@ public final class Relay {
   private CompletableFuture<byte[]> commits(LookUp.OfCommits lookUp) {
     Supplier<CompletableFuture<byte[]>> ofMembers =
         () -> passOn(lookUp, reply -> bytesOf(Codec.commits(reply)));
-    if (lookUp.waitMillis() == 0 || network.level() < Release.SECOND_LEVEL) {
+    if (lookUp.waitMillis() == 0) {
       return ofMembers.get();
     }
     return passOn(new LookUp.OfHeld(), reply -> HeldVersions.decode(reply).toBytes())

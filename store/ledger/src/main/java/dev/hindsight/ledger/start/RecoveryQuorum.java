@@ -388,21 +388,16 @@ record RecoveryQuorum(
         throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
       }
     }
-    List<Store> counted =
-        stages.getLast().roster().keepers().keySet().stream().map(layout()::store).toList();
-    if (counted.stream().allMatch(store -> order.waived().contains(store.name()))) {
+    List<Store> fenced = fencedInPlace();
+    if (waivesAll() && fenced.isEmpty()) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
           "not every store can be waived: at least one must be heard, and keep the ledger's log");
     }
     Map<Integer, List<List<String>>> waived = new TreeMap<>();
     List<Store> awaited = new ArrayList<>();
-    for (Store store : counted) {
-      boolean isHeard =
-          keeperSets(store).stream()
-              .allMatch(
-                  keepers ->
-                      witnesses().hears(keepers) || (isYoung() && witnesses().hearsNew(keepers)));
+    for (Store store : counted()) {
+      boolean isHeard = isHeard(store);
       boolean isWaived = order.waived().contains(store.name());
       if (isHeard && isWaived != wouldBeFenced(store)) {
         throw new HindsightException(
@@ -412,7 +407,7 @@ record RecoveryQuorum(
                     : "store %s holds writes that this history lacks; waive it too, and salvage it afterwards")
                 .formatted(store.name()));
       }
-      if (isWaived) {
+      if (isWaived && !fenced.contains(store)) {
         waived.put(store.id(), keeperSets(store));
       } else if (!isHeard) {
         awaited.add(store);
@@ -422,6 +417,30 @@ record RecoveryQuorum(
       throw awaiting(awaited);
     }
     return waived;
+  }
+
+  private List<Store> counted() {
+    return stages.getLast().roster().keepers().keySet().stream().map(layout()::store).toList();
+  }
+
+  private boolean waivesAll() {
+    return counted().stream().allMatch(store -> order.waived().contains(store.name()));
+  }
+
+  private boolean isHeard(Store store) {
+    return keeperSets(store).stream()
+        .allMatch(
+            keepers -> witnesses().hears(keepers) || (isYoung() && witnesses().hearsNew(keepers)));
+  }
+
+  /**
+   * If the order waives every store, none would keep the log. Then those that are waived only for
+   * another history's writes go on keeping it, and the era's first entry fences them.
+   */
+  private List<Store> fencedInPlace() {
+    return waivesAll()
+        ? counted().stream().filter(store -> isHeard(store) && wouldBeFenced(store)).toList()
+        : List.of();
   }
 
   private boolean wouldBeFenced(Store store) {
@@ -470,10 +489,13 @@ record RecoveryQuorum(
     // A random skip keeps apart the versions of two branches that never heard of each other.
     Ancestry ancestry = new Ancestry(era, furthest + random.nextLong(SKIP, 1_000 * SKIP), replaced);
     Command.Fork fork = new Command.Fork(ancestry, roster, waived, order.settings());
+    List<Store> fenced = fencedInPlace();
     return Stream.<Command>concat(
             Stream.of(new Command.Begin(era, firstLevel, fork)),
             roster.keepers().keySet().stream()
-                .filter(commits()::hasReplicaAhead)
+                .filter(
+                    store ->
+                        commits().hasReplicaAhead(store) || fenced.contains(layout().store(store)))
                 .map(store -> new Command.Fence(store, Position.NONE, false)))
         .toList();
   }

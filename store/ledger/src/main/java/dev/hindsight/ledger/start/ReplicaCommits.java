@@ -62,7 +62,10 @@ record ReplicaCommits(Map<String, StatusReport> reports, LogOutline best, Catalo
                             || !isOfAnotherHistory(report, folder.getKey(), folder.getValue())));
   }
 
-  /** Then the log with its commits has been heard, and has given way: see {@link RivalBranches}. */
+  /**
+   * If a node does, the log with that branch's commits has been heard, and has given way: see
+   * {@link RivalBranches}.
+   */
   boolean keepsARivalBranch(String node) {
     return requireNonNull(reports.get(node))
         .hasLog(log -> log.ancestry().name() == best.ancestry().name() && best.lacksSettledOf(log));
@@ -91,7 +94,10 @@ record ReplicaCommits(Map<String, StatusReport> reports, LogOutline best, Catalo
         && catalog.gapsAround(shard, commit).stream().noneMatch(LegacyGap::closed);
   }
 
-  /** Such a commit may have been acknowledged. A mirror's may not, since it applies them sooner. */
+  /**
+   * A commit that only a replica has may have been acknowledged. A mirror's may not, since it
+   * applies them sooner.
+   */
   boolean hasReplicaAhead(int store) {
     return reports.keySet().stream()
         .anyMatch(

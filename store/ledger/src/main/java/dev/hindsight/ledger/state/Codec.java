@@ -34,7 +34,10 @@ public final class Codec {
   /** Added to the form of a commit's reads if it ends with {@link UnplacedDeletes}. */
   private static final int HAS_UNPLACED = 4;
 
-  /** The same for a {@link NameFilter} after those. */
+  /**
+   * Added to the form of a commit's reads if a {@link NameFilter} comes last, after any unplaced
+   * deletes.
+   */
   private static final int HAS_CLAIMED = 8;
 
   private Codec() {}
@@ -91,7 +94,7 @@ public final class Codec {
     return command(in.natural(), in);
   }
 
-  static Command command(int tag, Decoder in) {
+  public static Command command(int tag, Decoder in) {
     return switch (tag) {
       case 1 -> new Command.Abort(WriteId.decode(in));
       case 2 -> new Command.Incarnate(in.natural(), in.string(), in.fixed());
@@ -177,7 +180,7 @@ public final class Codec {
     }
   }
 
-  static Command.Commit commit(byte[] carried, CommitRecord record, Decoder in) {
+  public static Command.Commit commit(byte[] carried, CommitRecord record, Decoder in) {
     long epoch = in.number();
     List<Command.Holder> holders = in.list(Codec::holder);
     int form = in.below(2 * HAS_CLAIMED);

@@ -5,7 +5,7 @@ import dev.hindsight.ledger.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /** What a change of the layout means for those who keep the log. */
-interface KeeperRules {
+public interface KeeperRules {
   /** Why the change must wait, or null. */
   Outcome.@Nullable Refused objectTo(Layout next);
 

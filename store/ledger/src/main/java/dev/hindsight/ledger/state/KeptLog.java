@@ -135,7 +135,10 @@ public final class KeptLog {
         Observer.NONE);
   }
 
-  /** The same for an {@link #image}, whose state it leaves unread: the entry executes nothing. */
+  /**
+   * Adds an era's first entry to an {@link #image}, whose state it leaves unread: the entry
+   * executes nothing.
+   */
   public static List<byte[]> beginning(List<byte[]> image, List<Command> commands, long millis) {
     KeptLog tail =
         new KeptLog(

@@ -42,7 +42,7 @@ public final class LedgerState {
     this(StateTables.of(layout));
   }
 
-  LedgerState(StateTables tables) {
+  public LedgerState(StateTables tables) {
     this.tables = tables;
     handovers = new Handovers(tables);
     rules = new WriteRules(tables, handovers);
@@ -69,18 +69,18 @@ public final class LedgerState {
 
   /** The idempotency keys of the writes up to a version, as a {@link KeyTable} for a backup. */
   public byte[] keysToSave(long version) {
-    return tables.settled.keysToSave(version);
+    return tables.settled.keys.keysToSave(version);
   }
 
   /** Those that are too old for {@link #keysToSave}, as {@link Command.Expire} takes them. */
   public byte[] expiredKeysToSave(long version) {
-    return tables.settled.expiredKeysToSave(version);
+    return tables.settled.keys.expiredKeysToSave(version);
   }
 
   /** Hears the time of an entry that has just been executed, and the version before it. */
   void stamp(long versionBefore, long millis) {
-    tables.settled.followLevel(catalog().level());
-    tables.settled.setClock(millis);
+    tables.settled.keys.followLevel(catalog().level());
+    tables.settled.keys.setClock(millis);
     tables.times.add(versionBefore, catalog().version(), millis);
     tables.homeChanges.dropWhile(version -> !tables.times.covers(version - 1));
     tables.unplaced.dropWhile(version -> !tables.times.covers(version - 1));
@@ -108,11 +108,14 @@ public final class LedgerState {
     long limit =
         Math.min(
             tables.homeChanges.limit(after, through, NOTES_PER_REPLY),
-            tables.settled.keyLimit(after, NOTES_PER_REPLY));
+            tables.settled.keys.keyLimit(after, NOTES_PER_REPLY));
     List<CommitNotes.Time> times = tables.times.between(after, limit, NOTES_PER_REPLY);
     long end = times.getLast().through();
     return new CommitNotes(
-        end, times, tables.homeChanges.between(after, end), tables.settled.keysBetween(after, end));
+        end,
+        times,
+        tables.homeChanges.between(after, end),
+        tables.settled.keys.keysBetween(after, end));
   }
 
   /**
@@ -144,7 +147,7 @@ public final class LedgerState {
     // To go on by an earlier level's rules would make this member differ from the others.
     Release.OWN.requireKnownLevel("this node", catalog().level());
     tables.index = index;
-    tables.settled.followLevel(catalog().level());
+    tables.settled.keys.followLevel(catalog().level());
     return switch (command) {
       case Command.Commit commit ->
           rules.explain(
@@ -163,7 +166,8 @@ public final class LedgerState {
       case Command.Incarnate incarnate -> incarnate(incarnate);
       case Command.Applied(Command.Holder replica, long version) ->
           tables.shards.applied(catalog().layout(), replica, version);
-      case Command.Expire(byte[] hashes) -> done(() -> tables.settled.expired.takeOver(hashes));
+      case Command.Expire(byte[] hashes) ->
+          done(() -> tables.settled.keys.expired.takeOver(hashes));
       case Command.Register(String gateway) -> done(() -> recovery.register(gateway));
       case Command.Barrier _ -> DONE;
       case Command.DropBarrier(int shard) ->
@@ -213,7 +217,7 @@ public final class LedgerState {
     tables.catalog.encode(out);
     tables.shards.encode(out);
     tables.settled.encode(out);
-    tables.settled.encodeStores(out);
+    tables.settled.keys.encodeStores(out);
     tables.recent.encode(out);
     tables.membership.encode(out);
     if (catalog().level() >= Release.SECOND_LEVEL) {
@@ -221,14 +225,14 @@ public final class LedgerState {
       out.list(tables.membership.gateways(), Encoder::string);
     }
     if (catalog().level() >= Release.THIRD_LEVEL) {
-      tables.settled.encodeDates(out);
+      tables.settled.keys.encodeDates(out);
     }
     tables.times.encode(out);
     tables.homeChanges.encode(out);
 
-    tables.settled.expired.encode(out);
+    tables.settled.keys.expired.encode(out);
     if (!tables.unplaced.isUnused()) {
-      if (tables.settled.expired.isEmpty()) {
+      if (tables.settled.keys.expired.isEmpty()) {
         // An empty list may be left out only at the end.
         out.number(0);
       }
@@ -240,7 +244,7 @@ public final class LedgerState {
     Catalog catalog = Catalog.decode(in);
     ShardHistories shards = ShardHistories.decode(in);
     SettledWrites settled = SettledWrites.decode(in);
-    settled.decodeStores(in);
+    settled.keys.decodeStores(in);
     StateTables tables =
         new StateTables(
             catalog, shards, settled, RecentWrites.decode(in), KeeperMembership.decode(in));
@@ -250,12 +254,12 @@ public final class LedgerState {
           tables.membership.with(read -> read.gateways.addAll(in.list(Decoder::string)));
     }
     if (catalog.level() >= Release.THIRD_LEVEL) {
-      settled.decodeDates(in);
+      settled.keys.decodeDates(in);
     }
     if (in.hasMore()) {
       tables.times.decode(in);
       tables.homeChanges.decode(in);
-      tables.settled.expired.decode(in);
+      tables.settled.keys.expired.decode(in);
     }
     if (in.hasMore()) {
       tables.unplaced.decode(in);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * recent records, and by predicate alone for a read that is older than the window. Reads that
  * {@link ChangedPlaces} proves to hold are left out of that.
  */
-final class RecentWrites {
+public final class RecentWrites {
   /** Counted in records, effects and keys. It bounds both the memory and one validation's work. */
   static final int WINDOW_WEIGHT = 100_000;
 
@@ -78,13 +78,13 @@ final class RecentWrites {
   }
 
   /** Takes a graph to have changed, though no record lists it. */
-  void doubt(long version, Term graph) {
+  public void doubt(long version, Term graph) {
     if (places != null) {
       places.addGraph(version, graph);
     }
   }
 
-  void changeEverything(long version) {
+  public void changeEverything(long version) {
     forgottenThrough = version;
     everythingChanged = version;
     places = places == null ? null : new ChangedPlaces(version);
@@ -214,7 +214,7 @@ final class RecentWrites {
     return decode(in, CommitRecord::decode);
   }
 
-  static RecentWrites decode(Decoder in, Function<Decoder, CommitRecord> records) {
+  public static RecentWrites decode(Decoder in, Function<Decoder, CommitRecord> records) {
     RecentWrites recent = new RecentWrites();
     recent.forgottenThrough = in.number();
     recent.everythingChanged = in.number();

@@ -129,7 +129,7 @@ final class Recovery {
     }
     long version = tables.takeVersion();
     if (salvage.replace()) {
-      tables.settled.replaced(
+      tables.settled.keys.replaced(
           1L << store, layout.liveStores().stream().mapToLong(Store::mask).sum(), salvage.export());
       tables.catalog = tables.catalog.relaid(tables.catalog.layout().withNewShards(store));
       tables.followLayout();

@@ -1,86 +1,30 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
-import dev.hindsight.core.Release;
-import dev.hindsight.core.Term;
-import dev.hindsight.ledger.Command;
-import dev.hindsight.ledger.Coverage;
-import dev.hindsight.ledger.KeyDates;
-import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
-import dev.hindsight.ledger.RestoredKeys;
-import dev.hindsight.ledger.SharedKeys;
 import dev.hindsight.ledger.state.PackedMap.Packing;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which write ids and idempotency keys have been used, in bounded memory.
+ * Remembers which write ids have been used, in bounded memory, and ages the {@link UsedKeys}.
  *
  * <p>An id is forgotten only once it is below the floor, so it never commits twice or after an
  * abort. Ages are counted in the leader's ticks, ten seconds or more apart, so no wrong clock
  * shortens one.
- *
- * <p>From level 3, a {@linkplain KeyDates dated} key is forgotten only once it is behind the {@link
- * KeyHorizon}, so it never applies twice. The leader's clock only decides which keys are kept for
- * longer, so that one from the future does not take the horizon there.
  */
-final class SettledWrites {
-  /** The floor is the version of this many ticks ago, */
+public final class SettledWrites {
+  /** The floor is at least the version of this many ticks ago. */
   static final int FLOOR_TICKS = 7;
 
-  /** or this many versions back, if that is higher. That bounds the ids at about 80 MB. */
+  /** The floor is at most this many versions back. That bounds the ids at about 80 MB. */
   static final int FLOOR_VERSIONS = 2_000_000;
-
-  /** So many keys are kept whatever their age, */
-  static final int REMEMBERED_KEYS = 250_000;
-
-  /** and any that are younger than this many ticks, */
-  static final int KEY_TICKS = 30;
-
-  /** up to this many, which take about 50 MB. */
-  static final int MOST_KEYS = 1_000_000;
-
-  /** Once so many keys are kept only for their future dates, no more such keys are taken. */
-  static final int MOST_EARLY_KEYS = 10_000;
-
-  /** How far apart two clocks may be that both count as right. */
-  private static final long SLACK_MILLIS = 60_000;
 
   /** The one limit of releases before 0.4.0, for ids and for keys. */
   private static final int LEGACY_COUNT = 250_000;
-
-  /**
-   * @param marked the version, or its complement for one of the {@link RestoredKeys}
-   */
-  private record KeyUse(long marked, long fingerprint, long stores) {
-    long version() {
-      return Math.max(marked, ~marked);
-    }
-
-    KeyUse with(long otherFingerprint) {
-      return new KeyUse(marked, otherFingerprint, stores);
-    }
-
-    KeyUse without(long store, long live) {
-      return new KeyUse(
-          marked, SharedKeys.afterLoss(fingerprint, stores & live, store), stores & ~store);
-    }
-
-    KeyUse and(long more) {
-      return new KeyUse(marked, fingerprint, stores | more);
-    }
-  }
 
   private static final Packing<WriteId> IDS =
       new Packing<>(
@@ -92,56 +36,18 @@ final class SettledWrites {
           },
           (from, at) -> new WriteId(from[at], from[at + 1], from[at + 2]));
 
-  private static final Packing<KeyUse> USES =
-      new Packing<>(
-          3,
-          (use, to, at) -> {
-            to[at] = use.marked;
-            to[at + 1] = use.fingerprint;
-            to[at + 2] = use.stores;
-          },
-          (from, at) -> new KeyUse(from[at], from[at + 1], from[at + 2]));
-
   /** Oldest first: the version of a commit, or the complement of the version at an abort. */
   private final PackedMap<WriteId, Long> ids = new PackedMap<>(IDS, Packing.NUMBER);
-
-  /** The keys of this cluster's writes, oldest first. */
-  private final PackedMap<KeyHash, KeyUse> own = new PackedMap<>(KeyHash.PACKING, USES);
-
-  /** Those from backups. They have a limit of their own, so they push out none of the others. */
-  private final PackedMap<KeyHash, KeyUse> restored = new PackedMap<>(KeyHash.PACKING, USES);
-
-  /** Keys that would have expired, but whose dates have yet to come. */
-  private final PackedMap<KeyHash, KeyUse> early = new PackedMap<>(KeyHash.PACKING, USES);
-
-  final ExpiredKeys expired = new ExpiredKeys();
 
   private final List<Long> versionsAtTicks = new ArrayList<>();
   private long floor;
   private boolean legacy;
-  private boolean keepsExpired;
-  private boolean readsDates;
 
-  /** The leader's time at the last entry. */
-  private long clock;
-
-  /** The last version whose dated key has left its table. */
-  private long datedExpiredThrough;
+  public final UsedKeys keys = new UsedKeys(this::lastAgedKeyVersion, this::forgotKeyOf);
 
   /** While an earlier release's log is replayed, each command must have the outcome that it had. */
-  void useLegacyLimits(boolean used) {
+  public void useLegacyLimits(boolean used) {
     legacy = used;
-  }
-
-  void followLevel(int level) {
-    keepsExpired = level >= Release.SECOND_LEVEL;
-    readsDates = level >= Release.THIRD_LEVEL;
-  }
-
-  void setClock(long millis) {
-    if (readsDates) {
-      clock = millis;
-    }
   }
 
   long floor() {
@@ -161,366 +67,23 @@ final class SettledWrites {
         : null;
   }
 
-  /** What to answer for an idempotency key that has or may have been used, or null. */
-  @Nullable Outcome outcome(String key) {
-    long date = dateOf(key);
-    return Command.Commit.formsOf(key).stream()
-        .map(form -> outcomeOfForm(form, date))
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElseGet(() -> objectionTo(date));
-  }
-
-  private @Nullable Outcome objectionTo(long date) {
-    if (expired.horizon.covers(date)) {
-      return Outcome.Refused.invalid(
-          KeyDates.TOO_OLD
-              + "whether it has been used; look at the data, and send what it lacks with a new key."
-              + " If the key is new, the client's clock is behind");
-    }
-    return early.size() >= MOST_EARLY_KEYS && date > clock + SLACK_MILLIS
-        ? Outcome.Refused.invalid(
-            KeyDates.TOO_EARLY
-                + "and the cluster has no room for more such keys; set the client's clock right")
-        : null;
-  }
-
-  /** Whether a write up to a version is known to have used a key. */
-  boolean wasUsedBy(String key, long version) {
-    return Command.Commit.formsOf(key).stream()
-        .map(form -> find(KeyHash.of(form), dateOf(key)))
-        .anyMatch(use -> use != null && use.version() <= version);
-  }
-
-  private long dateOf(String key) {
-    return readsDates ? KeyDates.ofCommitKey(key) : KeyDates.NONE;
-  }
-
-  private @Nullable Outcome outcomeOfForm(String key, long date) {
-    if (key.isEmpty()) {
-      return null;
-    }
-    KeyHash hash = KeyHash.of(key);
-    KeyUse use = find(hash, date);
-    if (use == null) {
-      return expired.contains(hash.high())
-          ? Outcome.Refused.invalid(
-              KeyDates.TOO_OLD
-                  + "for which write it has been used;"
-                  + " look at the data, and send what it lacks with a new key")
-          : null;
-    }
-    long fingerprint = fingerprint(key);
-    if (use.fingerprint == fingerprint) {
-      return new Outcome.Duplicate(use.version());
-    }
-    int stores = SharedKeys.storesOf(use.fingerprint, fingerprint);
-    if (stores == 0) {
-      return Outcome.Refused.invalid("this Idempotency-Key was used for another request");
-    }
-    if (stores == SharedKeys.DOUBTFUL) {
-      return Outcome.Refused.invalid(
-          "the write with this Idempotency-Key was applied, but its store has since lost data or been taken back;"
-              + " look at what is left of it, and send the rest with a new key");
-    }
-    if (stores == SharedKeys.PARTLY_HIDDEN) {
-      return Outcome.Refused.invalid(
-          "the write with this Idempotency-Key was restored from a backup whose token could not read"
-              + " all its stores; look at what is there, and send the rest with a new key");
-    }
-    // Only the restore of a whole cluster gives a key no stores.
-    return use.stores == 0 || Long.bitCount(use.stores) >= stores
-        ? new Outcome.Duplicate(use.version())
-        : Outcome.Refused.invalid(
-            ("the write with this Idempotency-Key may have changed %d stores, and was restored in only %d;"
-                    + " restore or salvage the others with it, or send their part with a"
-                    + " new key")
-                .formatted(stores, Long.bitCount(use.stores)));
-  }
-
-  private static long fingerprint(String key) {
-    return Term.string(key).hash();
-  }
-
   void committed(WriteId id, String key, long version, long stores) {
     ids.put(id, version);
     if (!key.isEmpty()) {
-      used(key, version, stores);
+      keys.used(key, version, stores);
     }
     raiseFloor(version - (legacy ? LEGACY_COUNT : FLOOR_VERSIONS));
   }
 
-  void used(String forms, long version, long stores) {
-    String key = Command.Commit.formsOf(forms).getFirst();
-    KeyHash hash = readsDates ? KeyHash.of(key).dated(dateOf(forms)) : KeyHash.of(key);
-    KeyUse known = find(hash);
-    used(hash, new KeyUse(version, fingerprint(key), stores | (known == null ? 0 : known.stores)));
+  private long lastAgedKeyVersion() {
+    return legacy ? Long.MAX_VALUE : versionAgo(UsedKeys.KEY_TICKS);
   }
 
-  /**
-   * As many as a restore can keep, with no marks, and a horizon for the rest. Restored ones count
-   * as the older.
-   */
-  byte[] keysToSave(long version) {
-    Encoder out = new Encoder();
-    addEarlyKeys(out, -1, version);
-    AtomicInteger surplus = new AtomicInteger(surplusKeys());
-    AtomicLong horizon = new AtomicLong(expired.horizon.withoutQueue());
-    forEachKey(
-        (key, use) -> {
-          boolean fits = surplus.getAndDecrement() <= 0 || isEarly(key);
-          if (fits && use.version() <= version) {
-            addToTable(out, key, use);
-          } else if (use.version() <= version) {
-            horizon.accumulateAndGet(dateOf(key), Math::max);
-          }
-        });
-    return withHorizon(out, horizon.get(), 0, ReadSet.ALL_STORES);
-  }
-
-  private void addEarlyKeys(Encoder out, long after, long through) {
-    early.forEach(
-        (key, use) -> {
-          if (use.version() > after && use.version() <= through) {
-            addToTable(out, key, use);
-          }
-        });
-  }
-
-  private static byte[] withHorizon(Encoder table, long date, long version, long stores) {
-    byte[] horizon = KeyTable.ofBare(KeyDates.horizon(date, version), stores);
-    return table.raw(horizon, 0, horizon.length).toBytes();
-  }
-
-  byte[] expiredKeysToSave(long version) {
-    Encoder out = expired.addTo(new Encoder());
-    AtomicInteger surplus = new AtomicInteger(surplusKeys());
-    forEachKey(
-        (key, use) -> {
-          if (surplus.getAndDecrement() > 0 && use.version() <= version) {
-            out.fixed(key.high());
-          }
-        });
-    return out.toBytes();
-  }
-
-  private int surplusKeys() {
-    return restored.size() + own.size() - REMEMBERED_KEYS;
-  }
-
-  private static void addToTable(Encoder out, KeyHash key, KeyUse use) {
-    out.fixed(key.high()).fixed(key.low()).fixed(use.version());
-    out.fixed(use.fingerprint).fixed(use.stores);
-  }
-
-  /** Where a range must end so that it has at most so many keys of this cluster's writes. */
-  long keyLimit(long after, int most) {
-    return own.from(use -> use.version() > after)
-        .skip(most - 1)
-        .findFirst()
-        .map(last -> last.getValue().version())
-        .orElse(Long.MAX_VALUE);
-  }
-
-  /**
-   * The keys that came with a range of versions, as a {@link KeyTable}. It has a horizon if some
-   * have expired.
-   */
-  byte[] keysBetween(long after, long through) {
-    Encoder out = new Encoder();
-    for (PackedMap<KeyHash, KeyUse> table : List.of(restored, own)) {
-      table
-          .from(use -> use.version() > after)
-          .takeWhile(entry -> entry.getValue().version() <= through)
-          .forEach(entry -> addToTable(out, entry.getKey(), entry.getValue()));
+  /** Raises the floor, so that a late copy of a duplicate finds its key, or has expired. */
+  private void forgotKeyOf(long version) {
+    if (!legacy) {
+      raiseFloor(version);
     }
-    if (after >= datedExpiredThrough) {
-      return out.toBytes();
-    }
-    addEarlyKeys(out, after, through);
-    return withHorizon(out, expired.horizon.withoutQueue(), after + 1, 0);
-  }
-
-  private void forEachKey(BiConsumer<KeyHash, KeyUse> action) {
-    restored.forEach(action);
-    own.forEach(action);
-  }
-
-  /** Adds the keys of a {@link KeyTable} that are not known, each under a version of its own. */
-  void remember(byte[] table, LongUnaryOperator version) {
-    forEachIn(
-        table,
-        (key, given) -> {
-          if (readsDates && key.isHorizon()) {
-            expired.horizon.raise(key.date());
-            datedExpiredThrough = Math.max(datedExpiredThrough, version.applyAsLong(0));
-            return;
-          }
-          KeyUse use =
-              new KeyUse(version.applyAsLong(given.marked), given.fingerprint, given.stores);
-          KeyUse known = Objects.requireNonNullElse(find(key), use);
-          // A backup of one store only supposes that a key with no stores is of that one.
-          boolean supposed = known.stores == 0 && known.fingerprint != use.fingerprint;
-          boolean doubted =
-              use.fingerprint == SharedKeys.withCount(known.fingerprint, SharedKeys.DOUBTFUL);
-          KeyUse merged = doubted ? known.with(use.fingerprint) : known;
-          if (early.get(key) == null) {
-            used(key, supposed ? known : merged.and(use.stores));
-          } else if (!supposed) {
-            // The other tables are in the order of their versions, so it cannot go back there.
-            early.put(key, merged.and(use.stores));
-          }
-        });
-  }
-
-  /**
-   * Has the keys follow a store that is replaced. A write that is undone may be sent again, and the
-   * repeat of one that is left in part is refused.
-   */
-  void replaced(long store, long live, Coverage export) {
-    for (PackedMap<KeyHash, KeyUse> table : List.of(early, restored, own)) {
-      table.rewrite(
-          use -> {
-            if ((use.stores & live) == store && use.version() > export.noneAfter()) {
-              return null;
-            }
-            if ((use.stores & store) == 0) {
-              return use;
-            }
-            return use.version() > export.noneAfter()
-                ? use.without(store, live)
-                : use.with(export.judge(use.version(), use.fingerprint));
-          });
-    }
-  }
-
-  /**
-   * Has the repeat of a write refused that a store has been taken back from. It must not be
-   * acknowledged, since it is gone, nor be applied, since someone has chosen to undo it.
-   *
-   * @return whether there was any
-   */
-  boolean rewound(long store, long live, long version) {
-    AtomicBoolean any = new AtomicBoolean();
-    for (PackedMap<KeyHash, KeyUse> table : List.of(early, restored, own)) {
-      table.rewrite(
-          use -> {
-            if (use.version() <= version || (use.stores & store) == 0) {
-              return use;
-            }
-            any.set(true);
-            return use.without(store, live);
-          });
-    }
-    return any.get();
-  }
-
-  /**
-   * Lifts that refusal for the keys of a {@link KeyTable}, whose writes a version has restored.
-   * They count as of that version, so that it can be undone too, and the change stream gives them
-   * again.
-   *
-   * @return the table without the keys of writes that stay undone, which belong to no store
-   */
-  byte[] reinstate(byte[] table, long version) {
-    Encoder rest = new Encoder();
-    forEachIn(
-        table,
-        (key, use) -> {
-          KeyUse known = Objects.requireNonNullElse(find(key), use);
-          boolean undone =
-              known.stores == 0
-                  && use.stores != 0
-                  && known.fingerprint
-                      == SharedKeys.withCount(use.fingerprint, SharedKeys.DOUBTFUL);
-          if (undone && use.fingerprint == known.fingerprint) {
-            return;
-          }
-          if (undone || (known.stores != 0 && (use.stores & ~known.stores) != 0)) {
-            tableOf(known).remove(key);
-            used(
-                key,
-                new KeyUse(
-                    ~version,
-                    undone ? use.fingerprint : known.fingerprint,
-                    known.stores | use.stores));
-          }
-          rest.fixed(key.high())
-              .fixed(key.low())
-              .fixed(use.marked)
-              .fixed(use.fingerprint)
-              .fixed(use.stores);
-        });
-    return rest.toBytes();
-  }
-
-  private static void forEachIn(byte[] table, BiConsumer<KeyHash, KeyUse> action) {
-    Decoder in = new Decoder(table);
-    for (int left = table.length / KeyTable.KEY_BYTES; left > 0; left--) {
-      action.accept(
-          new KeyHash(in.fixed(), in.fixed()), new KeyUse(in.fixed(), in.fixed(), in.fixed()));
-    }
-  }
-
-  private void used(KeyHash key, KeyUse use) {
-    (use.marked < 0 ? own : restored).remove(key);
-    early.remove(key);
-    tableOf(use).put(key, use);
-    if (restored.size() > REMEMBERED_KEYS) {
-      expireOldest(restored);
-    }
-    expireKeys();
-  }
-
-  private void expireKeys() {
-    long aged = legacy ? Long.MAX_VALUE : versionAgo(KEY_TICKS);
-    while (own.size()
-        > (own.isEmpty() || own.oldest().version() <= aged ? REMEMBERED_KEYS : MOST_KEYS)) {
-      long forgotten = expireOldest(own).version();
-      while (!restored.isEmpty() && restored.oldest().version() < forgotten) {
-        expireOldest(restored);
-      }
-      if (!legacy) {
-        // So that a late copy of a duplicate finds its key, or has expired.
-        raiseFloor(forgotten);
-      }
-    }
-  }
-
-  private KeyUse expireOldest(PackedMap<KeyHash, KeyUse> table) {
-    KeyHash key = table.oldestKey();
-    KeyUse use = table.removeOldest();
-    if (dateOf(key) != KeyDates.NONE) {
-      datedExpiredThrough = Math.max(datedExpiredThrough, use.version());
-    }
-    if (isEarly(key)) {
-      early.put(key, new KeyUse(use.version(), use.fingerprint, use.stores));
-    } else if (keepsExpired) {
-      expired.add(key.high(), dateOf(key));
-    }
-    return use;
-  }
-
-  private void expireEarlyKeys() {
-    List<KeyHash> due = new ArrayList<>();
-    early.forEach(
-        (key, _) -> {
-          if (!isEarly(key)) {
-            due.add(key);
-          }
-        });
-    for (KeyHash key : due) {
-      early.remove(key);
-      expired.add(key.high(), key.date());
-    }
-  }
-
-  private boolean isEarly(KeyHash key) {
-    return dateOf(key) > clock;
-  }
-
-  private long dateOf(KeyHash key) {
-    return readsDates ? key.date() : KeyDates.NONE;
   }
 
   /** The version so many ticks before the last, or -1 if there have not been as many. */
@@ -529,44 +92,20 @@ final class SettledWrites {
     return at < 0 ? -1 : versionsAtTicks.get(at);
   }
 
-  private PackedMap<KeyHash, KeyUse> tableOf(KeyUse use) {
-    return use.marked < 0 ? restored : own;
-  }
-
-  /** Finds a key whether it was recorded before level 3 or since. */
-  private @Nullable KeyUse find(KeyHash plain, long date) {
-    KeyHash dated = readsDates ? plain.dated(date) : plain;
-    KeyUse use = find(dated);
-    return use != null || dated.equals(plain) ? use : find(plain);
-  }
-
-  private @Nullable KeyUse find(KeyHash key) {
-    KeyUse use = own.get(key);
-    use = use == null ? restored.get(key) : use;
-    return use == null ? early.get(key) : use;
-  }
-
-  void forgetKeys() {
-    early.clear();
-    own.clear();
-    restored.clear();
-  }
-
   void aborted(WriteId id, long version) {
     ids.put(id, ~version);
   }
 
   void tick(long version) {
     versionsAtTicks.add(version);
-    if (versionsAtTicks.size() > KEY_TICKS + 1) {
+    if (versionsAtTicks.size() > UsedKeys.KEY_TICKS + 1) {
       versionsAtTicks.removeFirst();
     }
     raiseFloor(versionAgo(FLOOR_TICKS));
-    expireKeys();
-    expireEarlyKeys();
+    keys.tick();
   }
 
-  void raiseFloor(long version) {
+  public void raiseFloor(long version) {
     if (version <= floor) {
       return;
     }
@@ -579,38 +118,10 @@ final class SettledWrites {
   void encode(Encoder out) {
     out.number(floor).list(versionsAtTicks, Encoder::number).number(ids.size());
     ids.forEach((id, version) -> id.encode(out.signed(version)));
-    out.number(restored.size() + own.size());
-    forEachKey(
-        (key, use) ->
-            out.fixed(key.high()).fixed(key.low()).number(use.marked).fixed(use.fingerprint));
+    keys.encode(out);
   }
 
-  /** Each format adds only to the end of a snapshot. */
-  void encodeStores(Encoder out) {
-    forEachKey((_, use) -> out.fixed(use.stores));
-  }
-
-  void decodeStores(Decoder in) {
-    restored.rewrite(use -> use.and(in.fixed()));
-    own.rewrite(use -> use.and(in.fixed()));
-  }
-
-  /** From level 3. */
-  void encodeDates(Encoder out) {
-    Encoder table = new Encoder();
-    addEarlyKeys(table, -1, Long.MAX_VALUE);
-    expired.horizon.encode(out.signed(clock).number(datedExpiredThrough).bytes(table.toBytes()));
-  }
-
-  void decodeDates(Decoder in) {
-    readsDates = true;
-    clock = in.signed();
-    datedExpiredThrough = in.number();
-    forEachIn(in.bytes(), early::put);
-    expired.horizon.decode(in);
-  }
-
-  static SettledWrites decode(Decoder in) {
+  public static SettledWrites decode(Decoder in) {
     SettledWrites settled = new SettledWrites();
     settled.floor = in.number();
     settled.versionsAtTicks.addAll(in.list(Decoder::number));
@@ -618,11 +129,7 @@ final class SettledWrites {
       long version = in.signed();
       settled.ids.put(WriteId.decode(in), version);
     }
-    for (int left = in.count(); left > 0; left--) {
-      KeyHash key = new KeyHash(in.fixed(), in.fixed());
-      KeyUse use = new KeyUse(in.number(), in.fixed(), 0);
-      settled.tableOf(use).put(key, use);
-    }
+    settled.keys.decode(in);
     return settled;
   }
 }

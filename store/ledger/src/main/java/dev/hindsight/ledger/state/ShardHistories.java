@@ -13,21 +13,21 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Each shard's history, the lives of its replicas, and the batches that none of them may hold. */
-final class ShardHistories {
+public final class ShardHistories {
 
-  final List<ShardHistory> all = new ArrayList<>();
-  UnstagedWrites unstaged = new UnstagedWrites();
-  long lastIncarnation;
+  public final List<ShardHistory> all = new ArrayList<>();
+  public UnstagedWrites unstaged = new UnstagedWrites();
+  public long lastIncarnation;
 
-  boolean has(int shard) {
+  public boolean has(int shard) {
     return shard >= 0 && shard < all.size();
   }
 
-  ShardHistory get(int shard) {
+  public ShardHistory get(int shard) {
     return all.get(shard);
   }
 
-  long[] lastCommits() {
+  public long[] lastCommits() {
     return all.stream().mapToLong(ShardHistory::lastCommit).toArray();
   }
 
@@ -52,7 +52,7 @@ final class ShardHistories {
         : new Outcome.Incarnation(incarnation, history.lastCommit(), served);
   }
 
-  Outcome applied(Layout layout, Command.Holder replica, long version) {
+  public Outcome applied(Layout layout, Command.Holder replica, long version) {
     if (!has(replica.shard()) || !get(replica.shard()).isCurrent(replica)) {
       return superseded(replica.node());
     }

@@ -47,15 +47,15 @@ public final class ShardHistory {
   private long truncatedThrough;
   private long confirmed;
 
-  ShardHistory(long truncatedThrough) {
+  public ShardHistory(long truncatedThrough) {
     this.truncatedThrough = truncatedThrough;
   }
 
-  long truncatedThrough() {
+  public long truncatedThrough() {
     return truncatedThrough;
   }
 
-  long lastCommit() {
+  public long lastCommit() {
     return commits.isEmpty() ? truncatedThrough : commits.getLast().link.version();
   }
 
@@ -64,13 +64,13 @@ public final class ShardHistory {
   }
 
   /** Returns the commit before it. */
-  long append(long version, WriteId id, List<Long> holders) {
+  public long append(long version, WriteId id, List<Long> holders) {
     long previous = lastCommit();
     commits.add(new Commit(new Link(version, previous, id), holders));
     return previous;
   }
 
-  Stream<Link> links() {
+  public Stream<Link> links() {
     return commits.stream().map(Commit::link);
   }
 
@@ -111,7 +111,7 @@ public final class ShardHistory {
     return unused;
   }
 
-  void keepOnly(List<String> nodes) {
+  public void keepOnly(List<String> nodes) {
     lives.keySet().retainAll(nodes);
   }
 
@@ -130,11 +130,11 @@ public final class ShardHistory {
   }
 
   /** The last commit that a majority is known to have synced. Restarts do not lower it. */
-  long confirmed() {
+  public long confirmed() {
     return confirmed;
   }
 
-  void confirm(long commit) {
+  public void confirm(long commit) {
     confirmed = Math.max(confirmed, Math.min(commit, lastCommit()));
   }
 
@@ -198,7 +198,7 @@ public final class ShardHistory {
                 .list(life.nonces, Encoder::fixed));
   }
 
-  static ShardHistory decode(Decoder in) {
+  public static ShardHistory decode(Decoder in) {
     ShardHistory history = new ShardHistory(in.number());
     history.commits.addAll(in.list(_ -> new Commit(Codec.link(in), in.list(Decoder::number))));
     for (int left = in.count(); left > 0; left--) {

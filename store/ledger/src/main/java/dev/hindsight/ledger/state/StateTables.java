@@ -11,20 +11,20 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** What the ledger knows, which its rules change. */
-final class StateTables {
-  final ShardHistories shards;
-  final SettledWrites settled;
-  final RecentWrites recent;
+public final class StateTables {
+  public final ShardHistories shards;
+  public final SettledWrites settled;
+  public final RecentWrites recent;
   final CommitTimes times = new CommitTimes();
   final HomeChanges homeChanges = new HomeChanges();
   final UnplacedDeleteLog unplaced = new UnplacedDeleteLog();
-  Catalog catalog;
+  public Catalog catalog;
   KeeperMembership membership;
 
   /** Of the entry that is being executed. */
   long index;
 
-  StateTables(
+  public StateTables(
       Catalog catalog,
       ShardHistories shards,
       SettledWrites settled,
@@ -37,7 +37,7 @@ final class StateTables {
     this.membership = membership;
   }
 
-  static StateTables of(Layout layout) {
+  public static StateTables of(Layout layout) {
     StateTables tables =
         new StateTables(
             Catalog.of(layout),
@@ -49,7 +49,7 @@ final class StateTables {
     return tables;
   }
 
-  void followLayout() {
+  public void followLayout() {
     shards.follow(catalog.layout());
   }
 

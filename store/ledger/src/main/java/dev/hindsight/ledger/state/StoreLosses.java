@@ -33,7 +33,7 @@ final class StoreLosses {
       long lived = liveIn(before);
       long live = liveIn(tables.catalog.layout());
       Store.idsIn(lived & ~live)
-          .forEach(store -> tables.settled.replaced(1L << store, lived, new Coverage(0, 0)));
+          .forEach(store -> tables.settled.keys.replaced(1L << store, lived, new Coverage(0, 0)));
       Store.idsIn(live & ~lived).forEach(this::added);
     }
   }
@@ -56,7 +56,7 @@ final class StoreLosses {
       if (operation instanceof StoreOperation.Rewind(int store, long version, boolean endsKeys)) {
         tables.homeChanges.addRewind(tables.catalog.version(), store, Kind.REVERTED, version);
         if (endsKeys
-            && tables.settled.rewound(1L << store, liveIn(tables.catalog.layout()), version)) {
+            && tables.settled.keys.rewound(1L << store, liveIn(tables.catalog.layout()), version)) {
           tables.homeChanges.addRewind(tables.catalog.version(), store, Kind.REWOUND, version);
         }
       } else if (operation instanceof StoreOperation.Repair repair) {
@@ -71,7 +71,7 @@ final class StoreLosses {
             },
             new VersionSpan(repair.after(), repair.through()));
       } else if (operation instanceof Standby.Step step && apply() && step.endsKeys()) {
-        tables.settled.forgetKeys();
+        tables.settled.keys.clear();
       }
     }
   }

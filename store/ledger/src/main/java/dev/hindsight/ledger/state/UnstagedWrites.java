@@ -13,7 +13,7 @@ import java.util.TreeMap;
  * The data of committed writes that were never staged. Each of a write's shards may fetch it from
  * here, until a majority of that shard has reported applying it.
  */
-final class UnstagedWrites {
+public final class UnstagedWrites {
   /** So dead stores take a bounded room, and one of them leaves most of it to the others. */
   static final long MOST_BYTES_PER_SHARD = 8 << 20;
 
@@ -98,7 +98,7 @@ final class UnstagedWrites {
                 }));
   }
 
-  static UnstagedWrites decode(Decoder in) {
+  public static UnstagedWrites decode(Decoder in) {
     UnstagedWrites writes = new UnstagedWrites();
     for (int left = in.count(); left > 0; left--) {
       writes.add(in.natural(), in.number(), new Write(WriteId.decode(in), in.number(), in.bytes()));

@@ -32,9 +32,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which writes, and which changes of the layout and the settings, get a version. */
-final class WriteRules {
+public final class WriteRules {
 
-  static final int MAX_SETTINGS = 32_768;
+  public static final int MAX_SETTINGS = 32_768;
   static final int MAX_SETTING_CHARACTERS = 16_384;
   private static final int MAX_UNAPPLIED_COMMITS = 200_000;
 
@@ -43,13 +43,13 @@ final class WriteRules {
   private final KeeperRules handovers;
   private final StoreLosses losses;
 
-  WriteRules(StateTables tables, KeeperRules handovers) {
+  public WriteRules(StateTables tables, KeeperRules handovers) {
     this.handovers = handovers;
     this.tables = tables;
     losses = new StoreLosses(tables);
   }
 
-  Outcome once(WriteId id, Supplier<Outcome> firstTime) {
+  public Outcome once(WriteId id, Supplier<Outcome> firstTime) {
     Outcome earlier = tables.settled.outcome(id);
     if (earlier != null) {
       return earlier;
@@ -60,7 +60,7 @@ final class WriteRules {
   }
 
   @Nullable Outcome recall(String key) {
-    Outcome earlier = tables.settled.outcome(key);
+    Outcome earlier = tables.settled.keys.outcome(key);
     return earlier instanceof Outcome.Duplicate(long version, _)
         ? new Outcome.Duplicate(
             version, tables.shards.unconfirmed(tables.catalog.layout(), version))
@@ -74,12 +74,12 @@ final class WriteRules {
             && reason != Reason.EXPIRED
             && tables.catalog.level() >= Release.SECOND_LEVEL
             && recall(key) instanceof Refused used
-            && tables.settled.wasUsedBy(key, commit.record().id().begin())
+            && tables.settled.keys.wasUsedBy(key, commit.record().id().begin())
         ? new Refused(Reason.KEY_USED, used.message())
         : outcome;
   }
 
-  Outcome commit(Command.Commit commit, long mostContentBytes) {
+  public Outcome commit(Command.Commit commit, long mostContentBytes) {
     CommitRecord record = commit.record();
     Outcome earlier = recall(commit.idempotencyKey());
     if (earlier != null) {
@@ -241,7 +241,7 @@ final class WriteRules {
    * A refused write's batches are discarded, so no late copy of it may commit, even if the reason
    * has passed. Stale holders never become current, and the id may come again with others.
    */
-  Outcome settle(Command.Commit commit, Outcome outcome) {
+  public Outcome settle(Command.Commit commit, Outcome outcome) {
     return outcome instanceof Refused refused && refused.reason() != Reason.STALE_HOLDERS
         ? abort(commit.record().id(), refused)
         : outcome;
@@ -260,7 +260,7 @@ final class WriteRules {
     return incarnations;
   }
 
-  static boolean isWellFormed(CommitRecord record, Layout layout) {
+  public static boolean isWellFormed(CommitRecord record, Layout layout) {
     int before = -1;
     for (int shard : record.shards()) {
       if (shard <= before || shard >= layout.shards().size()) {
@@ -282,12 +282,12 @@ final class WriteRules {
   }
 
   /** For refusals that might not hold for a late copy of the command. */
-  Outcome abort(WriteId id, Refused refusal) {
+  public Outcome abort(WriteId id, Refused refusal) {
     tables.settled.aborted(id, tables.catalog.version());
     return refusal;
   }
 
-  Outcome amend(WriteId id, Change change) {
+  public Outcome amend(WriteId id, Change change) {
 
     if (change instanceof CommitRecord) {
       return Refused.invalid("a write needs holders");
@@ -365,11 +365,11 @@ final class WriteRules {
     tables.catalog = next;
   }
 
-  Outcome remember(byte[] keys) {
+  public Outcome remember(byte[] keys) {
     long version = tables.takeVersion();
-    byte[] rest = losses.apply() ? tables.settled.reinstate(keys, version) : keys;
+    byte[] rest = losses.apply() ? tables.settled.keys.reinstate(keys, version) : keys;
     // Earlier releases logged keys without the mark, and those still count as the cluster's own.
-    tables.settled.remember(rest, given -> given < 0 ? ~version : version);
+    tables.settled.keys.remember(rest, given -> given < 0 ? ~version : version);
 
     return new Outcome.Committed(version, List.of());
   }

@@ -1,6 +1,7 @@
 /**
  * The ledger's state machine, and the bytes of its commands. It is pure, and has one owner: Ratis'
- * applying thread.
+ * applying thread. Its tables and rules are public only so that server/upgrade can replay old
+ * ledgers.
  *
  * <h2>A commit record is refused when</h2>
  *

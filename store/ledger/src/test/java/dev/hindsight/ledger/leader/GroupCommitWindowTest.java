@@ -15,18 +15,18 @@ class GroupCommitWindowTest {
 
   @Test
   void widensWithKeepersAndWithBusyCores() {
-    assertEquals(1_090, after(100, 3, 0.2).dueMicros());
-    assertEquals(3_160, after(100, 72, 0.2).dueMicros());
-    assertEquals(8_330, after(100, 3, 0.9).dueMicros());
-    assertEquals(15_920, after(100, 72, 0.9).dueMicros());
-    assertEquals(20_000, after(100, 192, 0.9).dueMicros());
+    assertEquals(1_270, after(100, 3, 0.2).dueMicros());
+    assertEquals(7_480, after(100, 72, 0.2).dueMicros());
+    assertEquals(14_330, after(100, 3, 0.9).dueMicros());
+    assertEquals(16_640, after(100, 24, 0.9).dueMicros());
+    assertEquals(20_000, after(100, 72, 0.9).dueMicros());
   }
 
   @Test
   void widensWithGateways() {
     GroupCommitWindow window = new GroupCommitWindow();
-    window.made(100, 72, 800, 0, 0);
-    assertEquals(19_160, window.dueMicros());
+    window.made(100, 72, 500, 0, 0);
+    assertEquals(17_480, window.dueMicros());
   }
 
   @Test
@@ -34,7 +34,7 @@ class GroupCommitWindowTest {
     GroupCommitWindow window = new GroupCommitWindow();
     window.overlapped(0);
     window.made(1, 72, 0, 0, 10_000);
-    assertEquals(13_160, window.dueMicros());
+    assertEquals(17_480, window.dueMicros());
     window.made(1, 72, 0, 0, 200_000);
     assertEquals(200_000, window.dueMicros());
   }
@@ -48,8 +48,8 @@ class GroupCommitWindowTest {
 
   @Test
   void holdsAMarkForNoLongerThanItsEntryTookToSettle() {
-    assertFalse(after(100, 72, 1).holdsMark(7_000));
-    assertTrue(after(100, 72, 1).holdsMark(8_000));
+    assertFalse(after(100, 72, 1).holdsMark(9_000));
+    assertTrue(after(100, 72, 1).holdsMark(10_000));
   }
 
   @Test
@@ -57,6 +57,6 @@ class GroupCommitWindowTest {
     GroupCommitWindow window = after(100, 72, 1);
     window.marked();
     window.marked();
-    assertEquals(2 * 15_920, window.dueMicros());
+    assertEquals(2 * 20_000, window.dueMicros());
   }
 }

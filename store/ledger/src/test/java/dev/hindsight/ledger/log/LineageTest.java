@@ -47,8 +47,6 @@ class LineageTest {
       assertEquals(own, LongStream.range(0, own.size()).mapToObj(lineage::at).toList());
       assertEquals(own, grow(own, 5).stream().filter(lineage::contains).toList());
       assertEquals(trunk, grow(trunk, 30).stream().filter(lineage::contains).toList());
-      assertEquals(
-          new Position(own.getLast().era(), lineage.eraStart(), 0), lineage.at(lineage.eraStart()));
     }
   }
 

@@ -432,7 +432,8 @@ class ColdStartsTest {
     Files.move(earlier, ledger.folder("l0").resolve(ledger.folder("old").relativize(earlier)));
     Files.createDirectories(ledger.folder("l0").resolve("scratch/sm"));
 
-    try (MemberFolder folder = new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK)) {
+    try (MemberFolder folder =
+        new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK, EarlierFormats.NONE)) {
       assertEquals(2, folder.read().orElseThrow().state().catalog().settings().size());
     }
     ledger.start("l0");

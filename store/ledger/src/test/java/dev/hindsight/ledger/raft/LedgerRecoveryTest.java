@@ -145,7 +145,8 @@ final class LedgerRecoveryTest {
       long era = writeInTerms(ledger);
       damage(closedLogs(ledger, "l0").get(1));
 
-      try (MemberFolder folder = new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK)) {
+      try (MemberFolder folder =
+          new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK, EarlierFormats.NONE)) {
         assertEquals(9, folder.read().orElseThrow().state().catalog().settings().size());
         LogStateMachine machine = TestLedger.newMachine();
         openAlone(ledger, "mended", folder, era, machine).stop();
@@ -226,7 +227,8 @@ final class LedgerRecoveryTest {
         Files.delete(snapshot);
       }
 
-      try (MemberFolder folder = new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK)) {
+      try (MemberFolder folder =
+          new MemberFolder(ledger.folder("l0"), MemberFolder.Room.OF_DISK, EarlierFormats.NONE)) {
         assertThrows(
             IOException.class,
             () -> openAlone(ledger, "gapped", folder, era, TestLedger.newMachine()));

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Encoder;
 import dev.hindsight.ledger.protocol.MemberCalls;
 import dev.hindsight.ledger.protocol.MemberGuard;
 import dev.hindsight.ledger.protocol.MemberIdentity;
@@ -60,7 +61,9 @@ final class RaftSenderTest {
               .setTerm(7)
               .build()
               .toByteArray();
-      networks.start("l1").serve(Service.LEDGER, _ -> CompletableFuture.completedFuture(refusal));
+      networks
+          .start("l1")
+          .serve(Service.LEDGER, _ -> CompletableFuture.completedFuture(fromL1(refusal)));
       RaftSender sender = sender(networks);
       List<Object> terms = new ArrayList<>();
       sender.leads(
@@ -104,7 +107,7 @@ final class RaftSenderTest {
     try (LocalNetworks networks = new LocalNetworks()) {
       networks
           .start("l1")
-          .serve(Service.LEDGER, _ -> CompletableFuture.completedFuture(new byte[0]));
+          .serve(Service.LEDGER, _ -> CompletableFuture.completedFuture(fromL1(new byte[0])));
       RaftSender sender = sender(networks);
       sender.leads(
           fake(LeaderState.class, (_, _, _) -> true),
@@ -117,6 +120,11 @@ final class RaftSenderTest {
               sender.appendEntries(
                   AppendEntriesRequestProto.newBuilder().setServerRequest(TO_L1).build()));
     }
+  }
+
+  /** A member's reply begins with its identity. */
+  private static byte[] fromL1(byte[] reply) {
+    return MemberIdentity.first("l1").encode(new Encoder()).bytes(reply).toBytes();
   }
 
   private RaftSender sender(LocalNetworks networks) {

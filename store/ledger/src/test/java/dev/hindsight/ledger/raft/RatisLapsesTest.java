@@ -44,7 +44,7 @@ final class RatisLapsesTest {
 
   @BeforeEach
   void open(@TempDir Path root) throws IOException {
-    folder = new MemberFolder(root, MemberFolder.Room.OF_DISK);
+    folder = new MemberFolder(root, MemberFolder.Room.OF_DISK, EarlierFormats.NONE);
     folder.prepare(1);
     machine = new RaftMachine(folder, TestLedger.newMachine(), gate::fail);
     machine.getLifeCycle().startAndTransition(() -> {});

@@ -142,7 +142,8 @@ public final class TestLedger implements AutoCloseable {
               roomChecks.incrementAndGet();
               await(() -> !frozen.contains(name));
               return full.contains(name) ? 0 : Long.MAX_VALUE;
-            }));
+            },
+            EarlierFormats.NONE));
   }
 
   static LogStateMachine newMachine() {

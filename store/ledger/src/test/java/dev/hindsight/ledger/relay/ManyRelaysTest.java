@@ -10,7 +10,6 @@ import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
@@ -69,7 +68,6 @@ final class ManyRelaysTest {
 
   private void startRelay(String name) {
     Network network = ledger.networks.start(name);
-    network.learnLevel(Release.SECOND_LEVEL);
     Relay.start(watched(network, fromRelays), ledger.names, 1);
   }
 
@@ -176,7 +174,7 @@ final class ManyRelaysTest {
     Relay.start(unanswered, ledger.names, 1);
     Network node = ledger.networks.start("node");
     byte[] request =
-        LedgerRequest.COMMITS.begin().number(0).signed(0).signed(0).number(100).toBytes();
+        LedgerRequest.COMMITS.begin().number(0).signed(0).signed(0).number(0).toBytes();
     for (int left = 50; left > 0; left--) {
       node.call("r0", Service.RELAY, request, 60_000);
     }

@@ -61,7 +61,7 @@ class DatedKeysTest {
     long before = state.catalog().version();
     state.execute(new Command.Remember(table.toBytes()), 2);
     state.stamp(before, NOW);
-    for (int tick = 0; tick <= SettledWrites.KEY_TICKS; tick++) {
+    for (int tick = 0; tick <= UsedKeys.KEY_TICKS; tick++) {
       state.execute(new Command.Tick(), 2);
     }
   }
@@ -102,7 +102,7 @@ class DatedKeysTest {
   void aForgottenKeyIsRefusedAndOneFromTheFutureIsKept() {
     write(OLD);
     write(FUTURE);
-    addOthers(SettledWrites.REMEMBERED_KEYS);
+    addOthers(UsedKeys.REMEMBERED_KEYS);
     restart();
     // While every key is still known, a long load's is not too old.
     assertNull(state.recall(key("slow", NOW - 10_000)));
@@ -119,7 +119,7 @@ class DatedKeysTest {
     write(OLD);
     write(FUTURE);
     state.stamp(0, NOW);
-    addOthers(SettledWrites.REMEMBERED_KEYS);
+    addOthers(UsedKeys.REMEMBERED_KEYS);
     restoreFrom(state.notes(state.catalog().timeline().name(), 0, 2).keys());
     assertOnlyNewKeysApply();
   }
@@ -128,17 +128,17 @@ class DatedKeysTest {
   void aBackupCoversTheYoungKeysThatItHasNoRoomFor() {
     write(OLD);
     write(FUTURE);
-    IntStream.range(0, SettledWrites.REMEMBERED_KEYS).forEach(key -> write("key-" + key));
+    IntStream.range(0, UsedKeys.REMEMBERED_KEYS).forEach(key -> write("key-" + key));
     restoreFrom(state.keysToSave(Long.MAX_VALUE));
     assertOnlyNewKeysApply();
   }
 
   @Test
   void manyKeysFromTheFutureStopOnlyOthersLikeThemUntilTheirTimeComes() {
-    for (int key = 0; key < SettledWrites.MOST_EARLY_KEYS; key++) {
+    for (int key = 0; key < UsedKeys.MOST_EARLY_KEYS; key++) {
       write(key("future-" + key, NOW + YEAR));
     }
-    addOthers(SettledWrites.REMEMBERED_KEYS);
+    addOthers(UsedKeys.REMEMBERED_KEYS);
     assertRefused(KeyDates.TOO_EARLY, write(FUTURE));
     assertInstanceOf(Outcome.Committed.class, write(key("new", NOW + 1000)));
 

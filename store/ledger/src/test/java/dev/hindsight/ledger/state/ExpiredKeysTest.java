@@ -27,10 +27,10 @@ class ExpiredKeysTest {
   private static LedgerState afterManyWrites(int level) {
     LedgerState state = new LedgerState(Writes.LAYOUT);
     state.execute(new Command.Begin(1, level, null), 1);
-    for (int key = 0; key <= SettledWrites.REMEMBERED_KEYS; key++) {
+    for (int key = 0; key <= UsedKeys.REMEMBERED_KEYS; key++) {
       write(state, key);
     }
-    for (int tick = 0; tick <= SettledWrites.KEY_TICKS; tick++) {
+    for (int tick = 0; tick <= UsedKeys.KEY_TICKS; tick++) {
       state.execute(new Command.Tick(), 2);
     }
     Encoder snapshot = new Encoder();

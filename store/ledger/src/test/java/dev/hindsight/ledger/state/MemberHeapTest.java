@@ -45,7 +45,7 @@ final class MemberHeapTest {
   static void main() {
     LedgerState state = new LedgerState(Writes.LAYOUT);
     state.execute(new Command.Begin(1, Release.SECOND_LEVEL, null), 1);
-    for (int key = 0; key < SettledWrites.MOST_KEYS + ExpiredKeys.MOST; key++) {
+    for (int key = 0; key < UsedKeys.MOST_KEYS + ExpiredKeys.MOST; key++) {
       ExpiredKeysTest.write(state, key);
     }
     KeptLog log = new KeptLog(LogOutline.EMPTY, state);

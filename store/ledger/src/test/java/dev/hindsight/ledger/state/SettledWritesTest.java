@@ -1,6 +1,6 @@
 package dev.hindsight.ledger.state;
 
-import static dev.hindsight.ledger.state.SettledWrites.REMEMBERED_KEYS;
+import static dev.hindsight.ledger.state.UsedKeys.REMEMBERED_KEYS;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
@@ -20,7 +20,7 @@ class SettledWritesTest {
 
   private static void write(SettledWrites to, long first, long last) {
     for (long version = first; version <= last; version++) {
-      to.used("key-" + version, version, 1);
+      to.keys.used("key-" + version, version, 1);
     }
   }
 
@@ -30,16 +30,16 @@ class SettledWritesTest {
 
   private void restoreAfterFiveMoreWrites() {
     write(settled, 1, REMEMBERED_KEYS);
-    byte[] backup = settled.keysToSave(REMEMBERED_KEYS);
+    byte[] backup = settled.keys.keysToSave(REMEMBERED_KEYS);
     write(settled, REMEMBERED_KEYS + 1, REMEMBERED_KEYS + 5);
-    tick(SettledWrites.KEY_TICKS + 1, REMEMBERED_KEYS + 5);
-    settled.remember(backup, _ -> ~RESTORE);
+    tick(UsedKeys.KEY_TICKS + 1, REMEMBERED_KEYS + 5);
+    settled.keys.remember(backup, _ -> ~RESTORE);
   }
 
   private static byte[] snapshot(SettledWrites of) {
     Encoder out = new Encoder();
     of.encode(out);
-    of.encodeStores(out);
+    of.keys.encodeStores(out);
     return out.toBytes();
   }
 
@@ -48,13 +48,13 @@ class SettledWritesTest {
     restoreAfterFiveMoreWrites();
     Decoder in = new Decoder(snapshot(settled));
     SettledWrites decoded = SettledWrites.decode(in);
-    decoded.decodeStores(in);
+    decoded.keys.decodeStores(in);
 
     for (SettledWrites each : List.of(settled, decoded)) {
       assertArrayEquals(snapshot(settled), snapshot(each));
-      assertEquals(new Outcome.Duplicate(RESTORE), each.outcome("key-1"));
+      assertEquals(new Outcome.Duplicate(RESTORE), each.keys.outcome("key-1"));
       for (long version = 6; version <= REMEMBERED_KEYS + 5; version++) {
-        assertEquals(new Outcome.Duplicate(version), each.outcome("key-" + version));
+        assertEquals(new Outcome.Duplicate(version), each.keys.outcome("key-" + version));
       }
     }
   }
@@ -64,19 +64,19 @@ class SettledWritesTest {
     long last = REMEMBERED_KEYS + 10;
     write(settled, 1, last);
 
-    tick(SettledWrites.KEY_TICKS, last);
-    assertEquals(new Outcome.Duplicate(1), settled.outcome("key-1"));
+    tick(UsedKeys.KEY_TICKS, last);
+    assertEquals(new Outcome.Duplicate(1), settled.keys.outcome("key-1"));
     tick(100, last);
-    assertNull(settled.outcome("key-10"));
-    assertEquals(new Outcome.Duplicate(11), settled.outcome("key-11"));
+    assertNull(settled.keys.outcome("key-10"));
+    assertEquals(new Outcome.Duplicate(11), settled.keys.outcome("key-11"));
   }
 
   @Test
   void youngKeysAreBoundedAndTakeTheFloorAlong() {
-    write(settled, 1, SettledWrites.MOST_KEYS + 10);
+    write(settled, 1, UsedKeys.MOST_KEYS + 10);
 
-    assertNull(settled.outcome("key-10"));
-    assertEquals(new Outcome.Duplicate(11), settled.outcome("key-11"));
+    assertNull(settled.keys.outcome("key-10"));
+    assertEquals(new Outcome.Duplicate(11), settled.keys.outcome("key-11"));
     assertEquals(10, settled.floor());
   }
 
@@ -102,17 +102,17 @@ class SettledWritesTest {
     }
 
     assertEquals(1, settled.floor());
-    assertNull(settled.outcome("key-1"));
-    assertEquals(new Outcome.Duplicate(2), settled.outcome("key-2"));
+    assertNull(settled.keys.outcome("key-1"));
+    assertEquals(new Outcome.Duplicate(2), settled.keys.outcome("key-2"));
   }
 
   @Test
   void aRestoredKeyIsKeptForAsManyWritesAsAnyOther() {
     restoreAfterFiveMoreWrites();
     write(settled, RESTORE + 1, RESTORE + REMEMBERED_KEYS);
-    tick(SettledWrites.KEY_TICKS + 1, RESTORE + REMEMBERED_KEYS);
-    assertEquals(new Outcome.Duplicate(RESTORE), settled.outcome("key-1"));
-    settled.used("one-more", RESTORE + REMEMBERED_KEYS + 1, 1);
-    assertNull(settled.outcome("key-1"));
+    tick(UsedKeys.KEY_TICKS + 1, RESTORE + REMEMBERED_KEYS);
+    assertEquals(new Outcome.Duplicate(RESTORE), settled.keys.outcome("key-1"));
+    settled.keys.used("one-more", RESTORE + REMEMBERED_KEYS + 1, 1);
+    assertNull(settled.keys.outcome("key-1"));
   }
 }

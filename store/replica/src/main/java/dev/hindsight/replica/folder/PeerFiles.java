@@ -33,7 +33,7 @@ public final class PeerFiles {
     return ask(node, shard, request, ANSWER_MILLIS);
   }
 
-  /** The same for a node that may well be down. */
+  /** Asks a node that may well be down. */
   public byte[] askBriefly(String node, int shard, ReplicaRequest request) {
     return ask(node, shard, request, SOON_MILLIS);
   }

@@ -3,8 +3,8 @@ package dev.hindsight.replica.folder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardChange;
-import dev.hindsight.storage.ShardView;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import java.util.Arrays;
 import java.util.List;
 

@@ -171,7 +171,7 @@ public final class ChangeBudget implements AutoCloseable {
     return disk.getTotalSpace() / 100 * MOST_PERCENT;
   }
 
-  /** Also notes how full it is. */
+  /** The room that the shard's changes have. Asking notes how full the budget is. */
   private Room room() {
     long diskBytes = disk.getTotalSpace();
     long free = disk.getUsableSpace();

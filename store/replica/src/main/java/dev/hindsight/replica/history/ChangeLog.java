@@ -8,14 +8,14 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.replica.folder.Blocking;
 import dev.hindsight.replica.folder.Commit;
 import dev.hindsight.replica.folder.QuadScan;
 import dev.hindsight.replica.folder.RangeView;
 import dev.hindsight.replica.folder.SharedDisk;
-import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.protocol.LoggedChange;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
@@ -110,11 +110,6 @@ public final class ChangeLog implements AutoCloseable {
 
   public static Path folderIn(Path shardFolder, long history) {
     return shardFolder.resolve(PREFIX + history);
-  }
-
-  /** It does not block. */
-  boolean beganEmpty() {
-    return savedBefore.through() == 0;
   }
 
   public Path folder() {
@@ -313,7 +308,7 @@ public final class ChangeLog implements AutoCloseable {
   /** Whether a peer's files have anything up to a version that is wanted here. */
   boolean lacks(ChangeFiles offered, long applied) {
     ChangeParts.Span span = ChangeParts.Span.named(offered.name());
-    // Or peers would hand an expired file back and forth.
+    // Without this margin, peers would hand an expired file back and forth.
     return offered.ageMillis() + 2 * ChangeClock.MOST_LAG_MILLIS < LONGEST.toMillis()
         && !offered.files().isEmpty()
         && (span == null

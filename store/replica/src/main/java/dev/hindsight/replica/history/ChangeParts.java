@@ -164,7 +164,7 @@ public final class ChangeParts implements AutoCloseable {
     Files.deleteIfExists(folder.resolve(OPEN));
   }
 
-  /** The same, if it has any commit up to a version. */
+  /** Seals the open file, if it has any commit up to a version. */
   synchronized void sealThrough(long version) throws IOException {
     if (open != null && open.after < version) {
       seal();

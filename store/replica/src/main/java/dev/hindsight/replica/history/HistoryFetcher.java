@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.replica.folder.BorrowedFiles;
 import dev.hindsight.replica.folder.FolderLayout;
 import dev.hindsight.replica.folder.Lenders.Source;
@@ -38,10 +37,7 @@ record HistoryFetcher(ChangeLog log, RollbackCheckpoints kept, long history, Pee
 
   HistoryListing list(long applied, Function<ReplicaRequest, byte[]> source) {
     long missing = log.lastMissing(applied);
-    return peers.level() >= Release.SECOND_LEVEL
-        ? HistoryListing.decode(source.apply(new ReplicaRequest.ListHistory(history, missing)))
-        : HistoryListing.ofChanges(
-            ChangeFiles.decode(source.apply(new ReplicaRequest.ListChangeFiles(history, missing))));
+    return HistoryListing.decode(source.apply(new ReplicaRequest.ListHistory(history, missing)));
   }
 
   /**

@@ -46,11 +46,6 @@ public record HistoryListing(
         BackupMarks.in(changes, new ChangeClock(changes)));
   }
 
-  /** All that a cluster at level 1 can list. */
-  static HistoryListing ofChanges(List<ChangeFiles> changes) {
-    return new HistoryListing(changes, List.of(), List.of(), List.of(), List.of());
-  }
-
   public byte[] encode() {
     Encoder listing =
         new Encoder()

@@ -4,14 +4,14 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.quads.ShardChange;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.replica.folder.Blocking;
 import dev.hindsight.replica.folder.Commit;
 import dev.hindsight.replica.folder.FolderLayout;
 import dev.hindsight.replica.folder.Lenders.Source;
 import dev.hindsight.replica.folder.PeerFiles;
-import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.protocol.BulkMark;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
@@ -141,7 +141,7 @@ public final class RetainedHistory {
             });
   }
 
-  public static HindsightException partial() {
+  private static HindsightException partial() {
     return new HindsightException(ErrorCode.NOT_READY, "its history is still being copied");
   }
 

@@ -8,6 +8,7 @@ import dev.hindsight.core.Folders;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Time;
+import dev.hindsight.quads.ShardView;
 import dev.hindsight.replica.folder.BorrowedFiles;
 import dev.hindsight.replica.folder.FolderLayout;
 import dev.hindsight.replica.folder.Loans;
@@ -17,7 +18,6 @@ import dev.hindsight.storage.Checkpoint;
 import dev.hindsight.storage.DiskReserve;
 import dev.hindsight.storage.FrozenSegments;
 import dev.hindsight.storage.ShardStore;
-import dev.hindsight.storage.ShardView;
 import dev.hindsight.writer.protocol.BulkMark;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import dev.hindsight.writer.protocol.SegmentFile;
@@ -309,8 +309,8 @@ public final class RollbackCheckpoints {
   }
 
   /**
-   * The same during a copy of the data. A broken transfer is thrown, to be tried again. Anything
-   * else is left to the {@link HistoryBackfill}, which also asks other peers.
+   * Takes over a peer's state during a copy of the data. A broken transfer is thrown, to be tried
+   * again. Anything else is left to the {@link HistoryBackfill}, which also asks other peers.
    */
   public void adoptWithData(Lent state, BorrowedFiles files) {
     try {

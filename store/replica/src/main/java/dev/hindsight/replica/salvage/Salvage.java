@@ -233,7 +233,8 @@ public final class Salvage {
         lost.stream()
             .allMatch(
                 each -> each.catalog().timeline().name() != present.catalog().timeline().name());
-    // Nor can it if an old log's tail has taken the versions that a later era gave to others.
+    // A folder also cannot tell which commits were lost if an old log's tail has taken the versions
+    // that a later era gave to others.
     boolean distinct = lost.stream().noneMatch(each -> each.reusesVersionsOf(present.catalog()));
     return new Findings(
         quads,

@@ -3,10 +3,10 @@ package dev.hindsight.replica.salvage;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
+import dev.hindsight.quads.ShardChange;
 import dev.hindsight.replica.Branch;
 import dev.hindsight.replica.RecoverableFiles.FoundReplica;
 import dev.hindsight.replica.folder.QuadScan;
-import dev.hindsight.storage.ShardChange;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;
 import dev.hindsight.wire.Network;
@@ -173,7 +173,10 @@ public final class SavedWrites {
     return Optional.empty();
   }
 
-  /** The same for one shard, whose last shared commit is -1 if it is not known. */
+  /**
+   * The content that two branches share of one shard, whose last shared commit is -1 if it is not
+   * known.
+   */
   private Optional<List<Path>> commonContent(ShardReplay one, ShardReplay other, long shared)
       throws IOException {
     for (ShardReplay side : shared < 0 ? List.<ShardReplay>of() : List.of(one, other)) {

@@ -4,7 +4,7 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
-import dev.hindsight.storage.ShardChange;
+import dev.hindsight.quads.ShardChange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,8 +75,8 @@ public record LoggedChange(long version, long previous, byte[] change, int subtr
   }
 
   /**
-   * The same commit with the quads that it clears among its deletes. The names of their graphs
-   * follow the change, after a mark, where a reader of the quads does not look.
+   * This commit with the quads that it clears among its deletes. The names of their graphs follow
+   * the change, after a mark, where a reader of the quads does not look.
    */
   public LoggedChange spelledOut(ShardChange sent, List<Quad> deletes) {
     Encoder out = new Encoder();

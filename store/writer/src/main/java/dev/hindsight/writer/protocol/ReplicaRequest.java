@@ -102,28 +102,23 @@ public sealed interface ReplicaRequest {
   record ReadChangedQuads(long history, long version, int source, long edition, long after)
       implements ReplicaRequest {}
 
-  /**
-   * Asks a node for the files of a shard's retained changes, even if it no longer hosts the shard.
-   *
-   * @param through later changes may be left out
-   */
-  record ListChangeFiles(long history, long through) implements ReplicaRequest {}
-
-  /** Asks for a chunk of a file that was listed so. */
+  /** Asks for a chunk of a file of retained changes that {@link ListHistory} has listed. */
   record ReadChangeFile(long history, String path, long offset) implements ReplicaRequest {}
 
   /**
-   * Like {@link ListChangeFiles}, but the reply also has the kept states, and says from where the
-   * folder still awaits history. From level 2.
+   * Asks a node for the files of a shard's retained changes and kept states, even if it no longer
+   * hosts the shard. The reply also says from where the folder still awaits history.
+   *
+   * @param through later changes may be left out
    */
   record ListHistory(long history, long through) implements ReplicaRequest {}
 
-  /** Asks for a chunk of a kept state's file that was listed so. From level 2. */
+  /** Asks for a chunk of a kept state's file that {@link ListHistory} has listed. */
   record ReadStateFile(String state, String file, long offset) implements ReplicaRequest {}
 
   /**
    * Has a serving replica fetch the history in a folder that is about to be deleted. The reply says
-   * whether it has finished. From level 2.
+   * whether it has finished.
    *
    * @param source the folder's shard: the replica's own, or one that it was split from
    * @param epoch of the layout. A node may hold a shard more than once
@@ -133,11 +128,11 @@ public sealed interface ReplicaRequest {
 
   /**
    * Has a node offer the history of every shard that it has lost. The reply says whether all of it
-   * has been taken. The shard's id is ignored. From level 2.
+   * has been taken. The shard's id is ignored.
    */
   record HandOver() implements ReplicaRequest {}
 
-  /** Asks what is known of the writes before which a replica keeps states. From level 2. */
+  /** Asks what is known of the writes before which a replica keeps states. */
   record ListMarks(long history) implements ReplicaRequest {}
 
   /** Says that a following backup has saved the changes through a version. From level 3. */
@@ -193,8 +188,6 @@ public sealed interface ReplicaRequest {
               .signed(read.source)
               .fixed(read.edition)
               .number(read.after);
-      case ListChangeFiles(long history, long through) ->
-          out.number(62).number(history).number(through);
       case ReadChangeFile(long history, String path, long offset) ->
           out.number(63).number(history).string(path).number(offset);
       case ListHistory(long history, long through) ->
@@ -241,7 +234,6 @@ public sealed interface ReplicaRequest {
       case 61 ->
           new ReadChangedQuads(
               in.number(), in.number(), (int) in.signed(), in.fixed(), in.number());
-      case 62 -> new ListChangeFiles(in.number(), in.number());
       case 63 -> new ReadChangeFile(in.number(), in.string(), in.number());
       case 64 -> new ListHistory(in.number(), in.number());
       case 65 -> new ReadStateFile(in.string(), in.string(), in.number());

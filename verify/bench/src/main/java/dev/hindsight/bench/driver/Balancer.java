@@ -5,35 +5,46 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses among one event loop's free connections: one to the endpoint that has the fewest of the
- * loop's requests in hand. Endpoints that tie take turns, and so do an endpoint's connections.
+ * Chooses among one event loop's free connections: one to the endpoint that has the fewest requests
+ * in hand. Endpoints that tie take turns, and so do an endpoint's connections.
  *
  * @param <C> a connection
  */
 final class Balancer<C> {
   private static final class Lane<C> {
     final ArrayDeque<C> free = new ArrayDeque<>();
-    int inHand;
+    final AtomicInteger inHand;
+
+    Lane(AtomicInteger inHand) {
+      this.inHand = inHand;
+    }
   }
 
   private final boolean equalShares;
+  private final ConcurrentMap<Object, AtomicInteger> inHand;
   private final Map<Object, Lane<C>> byEndpoint = new HashMap<>();
   private final List<Lane<C>> lanes = new ArrayList<>();
   private int next;
 
-  /** With {@code equalShares}, all connections take turns, however slow their endpoints are. */
-  Balancer(boolean equalShares) {
+  /**
+   * @param equalShares whether all connections take turns, however slow their endpoints are
+   * @param inHand each endpoint's requests. All loops share it, as the threads of a proxy do
+   */
+  Balancer(boolean equalShares, ConcurrentMap<Object, AtomicInteger> inHand) {
+    this.inHand = inHand;
     this.equalShares = equalShares;
   }
 
   private Lane<C> laneOf(Object endpoint) {
     return byEndpoint.computeIfAbsent(
         equalShares ? this : endpoint,
-        _ -> {
-          lanes.add(new Lane<>());
+        key -> {
+          lanes.add(new Lane<>(inHand.computeIfAbsent(key, _ -> new AtomicInteger())));
           return lanes.getLast();
         });
   }
@@ -48,7 +59,7 @@ final class Balancer<C> {
 
   /** Hears that an endpoint has so many more requests in hand. */
   void count(Object endpoint, int more) {
-    laneOf(endpoint).inHand += more;
+    laneOf(endpoint).inHand.addAndGet(more);
   }
 
   boolean isEmpty() {
@@ -58,11 +69,14 @@ final class Balancer<C> {
   /** Takes the connection for the next request, if any is free. */
   @Nullable C poll() {
     Lane<C> best = null;
+    int fewest = Integer.MAX_VALUE;
     int first = next;
-    for (int step = 0; step < lanes.size() && (best == null || best.inHand > 0); step++) {
+    for (int step = 0; step < lanes.size() && fewest > 0; step++) {
       int at = (first + step) % lanes.size();
       Lane<C> lane = lanes.get(at);
-      if (!lane.free.isEmpty() && (best == null || lane.inHand < best.inHand)) {
+      int requests = lane.inHand.get();
+      if (requests < fewest && !lane.free.isEmpty()) {
+        fewest = requests;
         best = lane;
         next = at + 1;
       }

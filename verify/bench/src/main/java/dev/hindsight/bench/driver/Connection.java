@@ -24,16 +24,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final int PROBE_SECONDS = 2;
 
   /** The bytes that every request to an endpoint shares. */
-  record Frame(Endpoint endpoint, boolean get, byte[] postStart, byte[] getStart, byte[] getEnd) {
-    Frame(Endpoint endpoint, boolean get) {
+  record Frame(
+      Endpoint endpoint, Driver.Options options, byte[] postStart, byte[] getStart, byte[] getEnd) {
+    Frame(Endpoint endpoint, Driver.Options options) {
       this(
           endpoint,
-          get,
+          options,
           "POST %s%sContent-Type: %s\r\nContent-Length: "
               .formatted(endpoint.target(false), endpoint.headers(), Endpoint.FORM)
               .getBytes(UTF_8),
           ("GET " + endpoint.target(true)).getBytes(UTF_8),
-          (endpoint.headers() + "\r\n").getBytes(UTF_8));
+          endpoint.headers().getBytes(UTF_8));
     }
   }
 
@@ -68,12 +69,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     pool.count(this, 1);
     sentNanos = RealTime.nanos();
     int size = next.form().length + next.fields().length;
-    ByteBuf out = channel.alloc().directBuffer(frame.postStart.length + size + 16);
-    if (frame.get && !next.isUpdate()) {
+    String headEnd =
+        frame.options.asProxy()
+            ? "X-Request-Start: t=" + RealTime.epochMicros(next.due()) + "\r\n\r\n"
+            : "\r\n";
+    ByteBuf out =
+        channel.alloc().directBuffer(frame.postStart.length + size + headEnd.length() + 16);
+    if (frame.options.get() && !next.isUpdate()) {
       out.writeBytes(frame.getStart).writeBytes(next.form()).writeBytes(next.fields());
-      out.writeBytes(frame.getEnd);
+      out.writeBytes(frame.getEnd).writeCharSequence(headEnd, UTF_8);
     } else {
-      out.writeBytes(frame.postStart).writeBytes((size + "\r\n\r\n").getBytes(UTF_8));
+      out.writeBytes(frame.postStart).writeBytes((size + "\r\n" + headEnd).getBytes(UTF_8));
       out.writeBytes(next.form()).writeBytes(next.fields());
     }
     channel.writeAndFlush(out, channel.voidPromise());

@@ -24,7 +24,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class Driver implements AutoCloseable {
    *     any response is sent again on another
    * @param equalShares whether every connection takes its turn. Otherwise a request goes to the
    *     endpoint with the fewest in hand
+   * @param asProxy whether each request says in {@code X-Request-Start} when it was due
    */
   public record Options(
       int connections,
@@ -50,9 +53,10 @@ public final class Driver implements AutoCloseable {
       boolean get,
       Duration timeout,
       Duration resendAfter,
-      boolean equalShares) {
+      boolean equalShares,
+      boolean asProxy) {
     public Options(int connections, int threads, boolean get, Duration timeout) {
-      this(connections, threads, get, timeout, Duration.ZERO, false);
+      this(connections, threads, get, timeout, Duration.ZERO, false, false);
     }
 
     public Options {
@@ -101,7 +105,15 @@ public final class Driver implements AutoCloseable {
             new DefaultThreadFactory("driver", true),
             epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     var channelType = epoll ? EpollSocketChannel.class : NioSocketChannel.class;
-    loops.forEach(loop -> pools.add(new Pool((EventLoop) loop, channelType, options)));
+    var inHand = new ConcurrentHashMap<Object, AtomicInteger>();
+    loops.forEach(
+        loop ->
+            pools.add(
+                new Pool(
+                    (EventLoop) loop,
+                    channelType,
+                    options,
+                    new Balancer<>(options.equalShares, inHand))));
     connect(options);
   }
 
@@ -251,7 +263,7 @@ public final class Driver implements AutoCloseable {
 
   private void connect(Options options) throws IOException {
     List<Connection.Frame> frames =
-        endpoints.stream().map(endpoint -> new Connection.Frame(endpoint, options.get)).toList();
+        endpoints.stream().map(endpoint -> new Connection.Frame(endpoint, options)).toList();
     List<ChannelFuture> batch = new ArrayList<>();
     for (int i = 0; i < options.connections; i++) {
       batch.add(pools.get(i % pools.size()).connect(frames.get(i / pools.size() % frames.size())));

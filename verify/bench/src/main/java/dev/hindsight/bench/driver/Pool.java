@@ -35,10 +35,14 @@ final class Pool {
   private final Deque<Call> waiting = new ArrayDeque<>();
   private byte[] scratch = new byte[1 << 16];
 
-  Pool(EventLoop loop, Class<? extends Channel> channelType, Driver.Options options) {
+  Pool(
+      EventLoop loop,
+      Class<? extends Channel> channelType,
+      Driver.Options options,
+      Balancer<Connection> free) {
     this.loop = loop;
     this.channelType = channelType;
-    free = new Balancer<>(options.equalShares());
+    this.free = free;
     this.timeoutNanos = options.timeout().toNanos();
     this.resendNanos = options.resendAfter().toNanos();
     loop.scheduleWithFixedDelay(this::sweep, SWEEP_MILLIS, SWEEP_MILLIS, TimeUnit.MILLISECONDS);

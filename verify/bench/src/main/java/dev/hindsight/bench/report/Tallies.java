@@ -36,7 +36,10 @@ public final class Tallies {
   /** The 429s of all the above, counted again here as answers, for their latency. */
   public static final String REFUSALS = "refusals";
 
-  /** The same, without the time that each waited in the driver to be sent. */
+  /**
+   * The latency of the {@link #REFUSALS}, without the time that each waited in the driver to be
+   * sent.
+   */
   public static final String REFUSALS_ONCE_SENT = "sent 429s";
 
   /** The requests that failed for lack of time, counted again here. */

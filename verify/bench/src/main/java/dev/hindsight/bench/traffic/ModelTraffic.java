@@ -92,7 +92,9 @@ public final class ModelTraffic implements Traffic {
     this.different = answered.values().stream().filter(Optional::isPresent).count();
   }
 
-  /** The same traffic, with the answers that a file has. Those that it lacked are added to it. */
+  /**
+   * A workload's traffic, with the answers that a file has. Those that it lacked are added to it.
+   */
   public static ModelTraffic prepared(Workload workload, Options options, Path file)
       throws IOException {
     return workload

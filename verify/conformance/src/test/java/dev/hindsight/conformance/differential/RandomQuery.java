@@ -179,7 +179,7 @@ final class RandomQuery {
     return around(this::unrepeatableGroup);
   }
 
-  /** The same around a call of the {@link ModelEndpoint}, which may draw or choose too. */
+  /** A random query around a call of the {@link ModelEndpoint}, which may draw or choose too. */
   Drawn drawService() {
     budget = random.nextInt(7);
     return around(

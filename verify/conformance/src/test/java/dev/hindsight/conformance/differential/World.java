@@ -217,7 +217,7 @@ record World(List<Quad> quads, List<Term> literals) {
         literals);
   }
 
-  /** The same world with only the quads that pass a test. */
+  /** This world with only the quads that pass a test. */
   World where(Predicate<Quad> test) {
     return new World(quads.stream().filter(test).toList(), literals);
   }

@@ -63,7 +63,7 @@ class BalancerFilesTest extends OnSmallCluster {
                     .replace("https://gateways", "http://gateways")
                     // Stalled clients get seconds for minutes.
                     .replace(" 5m", " 2s")
-                    // So do silent gateways.
+                    // Silent gateways get shorter limits too.
                     .replace("read_timeout 15s", "read_timeout 2s")
                     .replace("check 10s", "check 1s")
                     .replace("fall 5", "fall 2")

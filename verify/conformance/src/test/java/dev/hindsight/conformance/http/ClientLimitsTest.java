@@ -94,7 +94,9 @@ class ClientLimitsTest extends OnSmallCluster {
 
   @Test
   void aCappedClientWaitsAndItsUseAndSlowQueryAreShown() {
-    Client capped = make("'name': 'capped', 'read': ['*'], 'maxCores': 0.1");
+    // A starved machine may give a thread only a tenth of a core, and then that cap would hold
+    // nothing.
+    Client capped = make("'name': 'capped', 'read': ['*'], 'maxCores': 0.03");
     // A shape that is known to take too long for this client would be refused.
     String text = ENDLESS.replace("SUM", "AVG");
     assertEquals("504 DEADLINE", endless(capped, text, 3));

@@ -37,7 +37,7 @@ import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.state.LedgerState;
-import dev.hindsight.storage.ShardChange;
+import dev.hindsight.quads.ShardChange;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;

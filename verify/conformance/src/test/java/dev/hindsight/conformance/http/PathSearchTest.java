@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How path search, LATERAL and a text search for a variable are written, and what is refused. */
 class PathSearchTest extends OnSmallCluster {
@@ -176,6 +177,27 @@ class PathSearchTest extends OnSmallCluster {
     assertEquals(
         "400 LIMIT_EXCEEDED",
         client.query(PREFIXES + "SELECT * { " + search("allPaths", ends) + " }").problem());
+  }
+
+  private void assertEveryOtherNodeIsTwoStepsAway(int most) {
+    addClique(12);
+    String settings =
+        "path:sourceNode :n0 ; path:destinationNode ?to ; path:distanceBinding ?n ;"
+            + " path:minPathLength 2 ; path:maxPathLength ";
+    assertEquals(
+        IntStream.range(1, 12).mapToObj(node -> "n" + node + ",2").sorted().toList(),
+        rows("SELECT ?to ?n { %s }".formatted(search("distance", settings + most))));
+  }
+
+  @Test
+  void aLeastLengthPassesOverShorterPathsToAnOpenEnd() {
+    assertEveryOtherNodeIsTwoStepsAway(3);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void andListsNoLongerOnes() {
+    assertEveryOtherNodeIsTwoStepsAway(8);
   }
 
   /** Both ends have levels that are too large to be read at the first try. */

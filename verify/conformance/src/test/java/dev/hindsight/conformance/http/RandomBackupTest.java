@@ -7,7 +7,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.catalog.Digests;
 import dev.hindsight.catalog.GraphPrefix;
 import dev.hindsight.catalog.LayoutChange;
+import dev.hindsight.cli.Main;
 import dev.hindsight.conformance.Shell;
+import dev.hindsight.core.Folders;
 import dev.hindsight.core.Term;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -246,5 +248,55 @@ class RandomBackupTest extends OnTwoClusters {
         }
       }
     }
+  }
+
+  /** Each base but the first is merged from the one before, and the standby lags or keeps up. */
+  @Test
+  void soDoTheyAfterTrimsThatAreKilled() throws Exception {
+    changes = new RandomChanges(random, first, primary);
+    attach();
+    for (int round = 0; round < 2 || Files.exists(saved.resolve("SHA256SUMS")); round++) {
+      Path merged = saved.resolve("base-" + (newestBase() + 1));
+      Process trimmer = start(primary, "backup", "--follow", "--keep=1s");
+      try {
+        write(primary, changes.keys++).ok();
+        for (int left = 8; left > 0; left--) {
+          changes.change();
+        }
+        SmallCluster.await(
+            () -> {
+              assertEquals(0, Main.run("backup", "--verify", saved.toString()));
+              primary.update("INSERT DATA { [] <urn:p> 1 }").ok();
+              Fiber.sleepNanos(TimeUnit.MILLISECONDS.toNanos(300));
+              return Files.exists(merged);
+            });
+      } finally {
+        trimmer.destroyForcibly().onExit().join();
+      }
+      write(primary, changes.keys++).ok();
+      runAndKill(primary, 12, () -> false, "backup", "--keep=1s");
+      assertEquals(0, run(primary, "backup", "--keep=1s", saved));
+      if (round % 2 == 0) {
+        attachToSaved();
+        Content.of(primary).assertIn(other);
+      }
+    }
+    Past last = present();
+    save();
+    assertEquals(0, promoteAlone());
+    assertHolds(other, last);
+    try (SmallCluster fresh = new SmallCluster(folder.resolve("fresh"))) {
+      Client restored = fresh.gateway();
+      assertEquals(0, run(restored, "restore", saved));
+      assertHolds(restored, last);
+    }
+  }
+
+  private int newestBase() throws IOException {
+    return Folders.list(saved).stream()
+        .map(child -> child.toFile().getName())
+        .filter(name -> name.startsWith("base-"))
+        .map(name -> Integer.parseInt(name.substring("base-".length())))
+        .reduce(1, Math::max);
   }
 }

@@ -24,13 +24,16 @@ import dev.hindsight.ledger.client.GatewayWitness;
 import dev.hindsight.ledger.client.LedgerAdmin;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.member.Member;
+import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.raft.LedgerServer;
 import dev.hindsight.operators.fragment.FragmentService;
+import dev.hindsight.quads.ShardViews;
 import dev.hindsight.query.prune.KeyFilterService;
 import dev.hindsight.replica.ReplicaServer;
 import dev.hindsight.replica.ShardStatus;
-import dev.hindsight.storage.ShardViews;
+import dev.hindsight.upgrade.LegacyFolder;
+import dev.hindsight.upgrade.StrayGraphs;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.NettyNetwork;
@@ -79,7 +82,7 @@ final class SmallCluster implements AutoCloseable {
 
   volatile String hubName = "hub";
 
-  /** That of later gateways. */
+  /** The graph base of later gateways. */
   String graphBase = GRAPH_BASE;
 
   /**
@@ -141,7 +144,9 @@ final class SmallCluster implements AutoCloseable {
                 HUB,
                 NODES,
                 layout,
-                _ -> {}));
+                _ -> {},
+                Safeguards.NONE,
+                LegacyFolder::read));
     keep(PlannerServer.start(folder.resolve("planner"), HUB, hub)).ready().join();
     running.forEach(this::startReplica);
   }
@@ -336,7 +341,8 @@ final class SmallCluster implements AutoCloseable {
                         toLedger.apply(network), HUB, List.of(), witness.apply(network))),
                 HUB,
                 all,
-                new OnlyHub()));
+                new OnlyHub(),
+                StrayGraphs::new));
 
     everStarted.add(gateway);
     byName.put(name, new Started(gateway, network));

@@ -92,7 +92,8 @@ class WarmupTest {
 
   /** Has the newest gateway warm up until it has replayed some queries. */
   private void replay(boolean ownMachine, long queries) {
-    try (Warmup warmup = cluster.newestGateway().warmUp(new WarmupSettings(ownMachine, 1))) {
+    try (Warmup warmup =
+        cluster.newestGateway().warmUp(new WarmupSettings(ownMachine, 1, () -> false))) {
       await(() -> warmup.replayed() >= queries);
     }
   }
@@ -130,7 +131,8 @@ class WarmupTest {
       List<String> before = counters(second);
       String audit = cluster.auditText();
       long version = cluster.ledger().snapshot().join().version();
-      try (Warmup warmup = cluster.newestGateway().warmUp(new WarmupSettings(false, 1))) {
+      try (Warmup warmup =
+          cluster.newestGateway().warmUp(new WarmupSettings(false, 1, () -> false))) {
         assertEquals("503 NOT_READY", second.get("/ready").problem());
         await(() -> warmup.replayed() > HISTORY + 100 && second.get("/ready").status() == 200);
       }
@@ -207,7 +209,8 @@ class WarmupTest {
   void aGatewayWithNoHistoryMakesUpQueriesAndIsHeldBackOnlyOnItsOwnMachine() {
     Client gateway = cluster.gateway();
     fill(gateway);
-    try (Warmup warmup = cluster.newestGateway().warmUp(new WarmupSettings(false, 1))) {
+    try (Warmup warmup =
+        cluster.newestGateway().warmUp(new WarmupSettings(false, 1, () -> false))) {
       await(() -> gateway.get("/ready").status() == 200);
       assertFalse(warmup.holdsBack());
     }

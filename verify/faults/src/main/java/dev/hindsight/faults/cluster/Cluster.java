@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -38,7 +37,7 @@ public final class Cluster implements AutoCloseable {
   private static final int LEADER_TRIES = 10;
 
   private final Path folder;
-  private final @Nullable Path faketime;
+  private final Clocks clocks;
   private final @Nullable Path oldRelease;
   private final Set<String> oldNodes = new ConcurrentSkipListSet<>();
   private final Links links = new Links();
@@ -50,13 +49,13 @@ public final class Cluster implements AutoCloseable {
   /**
    * Starts nothing yet.
    *
-   * @param faketime the library that lets nodes' clocks jump
+   * @param faketime the library that gives nodes wrong clocks
    * @param oldRelease the program that starts nodes until they are {@linkplain #upgrade upgraded}
    */
   public Cluster(Path folder, @Nullable Path faketime, @Nullable Path oldRelease) {
     this.oldRelease = oldRelease;
     this.folder = folder.toAbsolutePath();
-    this.faketime = faketime;
+    clocks = new Clocks(this.folder, faketime);
   }
 
   /** Has {@code cluster up} lay the cluster out, then starts it afresh behind the proxies. */
@@ -83,7 +82,7 @@ public final class Cluster implements AutoCloseable {
         }
       }
       files(name).empty();
-      setClock(name, 0);
+      clocks.setOffset(name, 0);
       if (loopDisks) {
         disks.put(name, new LoopDisk(folder.resolve(name + ".img"), files(name).path()));
       }
@@ -172,7 +171,7 @@ public final class Cluster implements AutoCloseable {
                 () ->
                     commandOf(
                         oldNodes.contains(node) ? oldRelease : null,
-                        clockEnvironment(node),
+                        clocks.environment(node),
                         "start",
                         node)));
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -224,31 +223,13 @@ public final class Cluster implements AutoCloseable {
     return requireNonNull(processes.get(node)).pid();
   }
 
-  private Map<String, String> clockEnvironment(String node) {
-    return faketime == null
-        ? Map.of()
-        : Map.of(
-            "LD_PRELOAD", faketime.toAbsolutePath().toString(),
-            "FAKETIME_TIMESTAMP_FILE", clockFile(node).toString(),
-            "FAKETIME_CACHE_DURATION", "1",
-            "FAKETIME_DONT_FAKE_MONOTONIC", "1",
-            "FAKETIME_FORCE_MONOTONIC_FIX", "0",
-            "NO_FAKE_STAT", "1");
-  }
-
-  private Path clockFile(String node) {
-    return folder.resolve(node + ".clock");
-  }
-
   /** A node that {@code cluster replace} or {@code restart} started keeps the true time. */
   public boolean canSetClock(String node) {
     return Objects.equals(startedHere.get(node), processes.get(node));
   }
 
-  /** Sets how far a node's wall clock is from the true time. */
-  public void setClock(String node, long offsetSeconds) throws IOException {
-    Path draft = Files.writeString(folder.resolve("clock"), "%+d\n".formatted(offsetSeconds));
-    Files.move(draft, clockFile(node), StandardCopyOption.ATOMIC_MOVE);
+  public Clocks clocks() {
+    return clocks;
   }
 
   public Path folder() {
@@ -275,7 +256,7 @@ public final class Cluster implements AutoCloseable {
   /** Deletes the nodes' data, after {@link #close}. Their logs stay. */
   public void deleteData() throws IOException, InterruptedException {
     for (String node : processes.keySet()) {
-      Programs.run("rm", "-rf", files(node).path(), clockFile(node));
+      Programs.run("rm", "-rf", files(node).path(), clocks.file(node));
       Files.deleteIfExists(folder.resolve(node + ".img"));
     }
     Programs.run(

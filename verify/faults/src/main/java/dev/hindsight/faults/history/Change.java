@@ -95,7 +95,7 @@ public sealed interface Change {
   /** DELETE DATA and INSERT DATA in one request. */
   record Swap(Range added, Range removed) implements Change {}
 
-  /** The same as an RDF Patch. */
+  /** A deletion and an insertion as one RDF Patch. */
   record Patch(Range added, Range removed) implements Change {}
 
   /** A bulk load. */

@@ -96,7 +96,7 @@ public record Episode(
   }
 
   public boolean setsAClock() {
-    return faults.stream().anyMatch(fault -> fault.startsWith("clock "));
+    return faults.stream().anyMatch(fault -> fault.matches("clock(-rate)? .*"));
   }
 
   /** Whether the operator both asked for a forced start, and was told that there had been one. */

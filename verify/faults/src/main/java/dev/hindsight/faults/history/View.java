@@ -18,13 +18,16 @@ public record View(Shape shape, long key, int hidden) {
     PARTS,
     /** The number of entries that cite a source. */
     COUNT,
-    /** The same with EXISTS. */
+    /** The number of entries that cite a source, asked with EXISTS. */
     COUNT_EXISTS,
     /** The number of a topic's entries that cite nothing, which is 0 if all can be read. */
     UNCITED,
     /** The length of all notes whose source has a label below a bound: heavy enough to be kept. */
     PANEL,
-    /** The same for each topic, with the number of its entries. */
+    /**
+     * The length of such notes as {@link #PANEL} has, for each topic, with the number of its
+     * entries.
+     */
     GROUPS,
     /** The first groups, or the first rows, in an order. */
     RANKING,
@@ -48,9 +51,9 @@ public record View(Shape shape, long key, int hidden) {
     CELL,
     /** The ends that both sides of a fork reach. Which side to follow first depends on the key. */
     FORK,
-    /** The same in other words, asked about once a second. */
+    /** A {@link #FORK} in other words, asked about once a second. */
     RARE_FORK,
-    /** The same on forks where a plan must be learned. */
+    /** A {@link #FORK} on forks where a plan must be learned. */
     NARROW_FORK,
     /** The number of tags on a bunch of items, most of which the second store only repeats. */
     TAGS,
@@ -76,7 +79,9 @@ public record View(Shape shape, long key, int hidden) {
     /** The edges of the shortest paths from a field, by a topic and an entry, to some sources. */
     CONNECTIONS,
 
-    /** The same as a first page for each topic of a field, by LATERAL. */
+    /**
+     * The sources of {@link #CONNECTIONS} as a first page for each topic of a field, by LATERAL.
+     */
     FIRST_USES,
     /** The names on the roll: so many rows from one shard that a gateway's notes go to a file. */
     ROLL,
@@ -86,7 +91,7 @@ public record View(Shape shape, long key, int hidden) {
     MEMO,
     /** The triples of one named graph. */
     GRAPH,
-    /** The same by the Graph Store Protocol. */
+    /** The triples of one named graph, by the Graph Store Protocol. */
     GRAPH_GET
   }
 

@@ -14,6 +14,7 @@ public enum Fault {
   DELAY,
   LOSS,
   CLOCK,
+  CLOCK_RATE,
   FULL_DISK,
   SLOW_DISK,
   EMPTY_DISK,

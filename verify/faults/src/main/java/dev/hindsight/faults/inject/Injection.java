@@ -32,6 +32,7 @@ final class Injection {
   private static final List<String> ROLES =
       List.of("replica", "replica", "ledger", "ledger", "gateway", "planner", "relay");
   private static final List<Long> CLOCK_JUMP_SECONDS = List.of(5L, 120L, 86_400L, 400_000_000L);
+  private static final List<Double> CLOCK_RATES = List.of(0.25, 0.5, 0.9, 1.1, 2.0, 4.0);
 
   private interface Cure {
     void run() throws IOException, InterruptedException;
@@ -158,8 +159,17 @@ final class Injection {
           operator().kill(node);
           cluster.start(List.of(node));
         }
-        cluster.setClock(node, jump);
-        cures.add(() -> cluster.setClock(node, 0));
+        cluster.clocks().setOffset(node, jump);
+        cures.add(() -> cluster.clocks().setOffset(node, 0));
+      }
+      case CLOCK_RATE -> {
+        String node = victim();
+        double rate = any(CLOCK_RATES);
+        hit(fault, List.of(node), " times " + rate);
+        cures.addFirst(() -> restartAtRate(node, 1));
+        restartAtRate(node, rate);
+        // Long enough for it to catch up and serve, and for its clocks to drift by seconds.
+        Thread.sleep(Duration.ofSeconds(15));
       }
       case FULL_DISK -> {
         LoopDisk disk = cluster.disk(hit(fault, victim()));
@@ -330,6 +340,12 @@ final class Injection {
     hit(fault, nodes, "");
     cluster.kill(nodes);
     cures.addFirst(() -> cluster.start(nodes));
+  }
+
+  private void restartAtRate(String node, double rate) throws IOException, InterruptedException {
+    cluster.kill(List.of(node));
+    cluster.clocks().setRate(node, rate);
+    cluster.start(List.of(node));
   }
 
   private List<String> mostOfTheLedger() {

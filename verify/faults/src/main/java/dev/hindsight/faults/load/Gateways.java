@@ -228,8 +228,8 @@ public final class Gateways implements AutoCloseable {
   }
 
   /**
-   * The same for a fault's own clients, which keep a gateway busy on purpose. They must not make
-   * {@link #choose} send all others to the gateway that is away.
+   * Sends one request of a fault's own clients, which keep a gateway busy on purpose. They must not
+   * make {@link #choose} send all others to the gateway that is away.
    */
   Reply sendUncounted(int gateway, Request request, int deadlineSeconds, Lines lines)
       throws InterruptedException {

@@ -104,7 +104,7 @@ final class Questions {
     return random.nextBoolean() ? Mode.DEFAULT : uncached(random, false);
   }
 
-  /** The same, or one on the stores. */
+  /** Any mode, or one that reads the stores. */
   static Mode everyMode(SplittableRandom random) {
     return random.nextInt(3) == 0 ? uncached(random, true) : anyMode(random);
   }

@@ -78,7 +78,7 @@ final class RightsClient {
     return true;
   }
 
-  /** That of the token which may not read these stores, unless it has ended. */
+  /** The secret of the token which may not read these stores, unless it has ended. */
   Optional<String> secretOfReader(int hidden) {
     return Optional.ofNullable(tokens.get(new Lack(hidden, false))).map(Token::secret);
   }

@@ -69,7 +69,7 @@ final class SpareCluster implements AutoCloseable {
     return answersOf(backup, requests);
   }
 
-  /** The same for a backup's base. */
+  /** What queries would give on a backup's base. */
   static List<Backup.Answer> answersOf(Path backup, Requests requests) throws IOException {
     try (var data = new GZIPInputStream(Files.newInputStream(backup.resolve("data.nq.gz")));
         var lines = new BufferedReader(new InputStreamReader(data, UTF_8))) {

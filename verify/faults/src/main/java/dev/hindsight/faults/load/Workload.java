@@ -16,25 +16,21 @@ import dev.hindsight.faults.history.RunClock;
 import dev.hindsight.faults.history.Setting;
 import dev.hindsight.faults.history.View;
 import dev.hindsight.faults.history.View.Shape;
-import dev.hindsight.faults.history.Write;
 import dev.hindsight.faults.load.Recorder.Repeat;
 import dev.hindsight.faults.model.Entries;
 import dev.hindsight.faults.model.Forks;
 import dev.hindsight.faults.model.Requests;
-import dev.hindsight.faults.model.Tags;
 import dev.hindsight.faults.model.Web;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
@@ -42,13 +38,7 @@ import java.util.stream.Stream;
 /** The open-loop mix of reads and writes. */
 public final class Workload implements AutoCloseable {
   private static final int FIRST_ENTRIES = 12_000;
-  private static final int BULK_ENTRIES = 2_000;
 
-  /** From these on, an update's quads no longer travel with its record. */
-  private static final int MEDIUM_ENTRIES = 200;
-
-  private static final int KEPT_LOADS = 3;
-  private static final int KEPT_SMALL_RANGES = 100;
   private static final int NARROW_FORKS_PER_SECOND = 20;
   private static final int CLAIM_TRIES = 30;
   private static final int TABLE_READS_PER_SECOND = 25;
@@ -74,14 +64,9 @@ public final class Workload implements AutoCloseable {
   private final Memos memos;
   private final Questions questions;
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+  private final EntryWrites writes;
   private final Streams streams;
-  private final AtomicLong nextEntry = new AtomicLong(1);
 
-  // Only acknowledged ranges are removed, each by one write, which makes effects commute.
-  private final Queue<Range> smallRanges = new LinkedBlockingQueue<>();
-  private final Queue<Range> loads = new LinkedBlockingQueue<>();
-  private final Queue<Range> mediumRanges = new LinkedBlockingQueue<>();
-  private final Queue<Range> patchedInBulk = new LinkedBlockingQueue<>();
   private List<String> storesFound = List.of();
   private long loadBegan;
   private boolean asksNarrowForks;
@@ -94,7 +79,9 @@ public final class Workload implements AutoCloseable {
     String run = Long.toString(RealTime.epochMillis(), Character.MAX_RADIX);
     requests = new Requests("http://faults.example/" + run + "/", setting.firstStores());
     recorder = new Recorder(gateways, requests);
-    transfers = new Transfers(gateways, recorder, this::fresh);
+    questions = new Questions(clock);
+    writes = new EntryWrites(gateways, recorder, questions);
+    transfers = new Transfers(gateways, recorder, writes::fresh);
     rights = new RightsClient(gateways, recorder, requests);
     stock = new StockClient(gateways, recorder, clock);
     copies = new CopyWatch(gateways);
@@ -104,7 +91,6 @@ public final class Workload implements AutoCloseable {
     cancels = new CancelClient(gateways, requests, clock);
     homes = new HomesClient(gateways, requests);
     memos = new Memos(gateways, recorder, threads);
-    questions = new Questions(clock);
     streams = new Streams(clock, seed, threads);
   }
 
@@ -117,7 +103,9 @@ public final class Workload implements AutoCloseable {
     }
     for (Change change :
         List.of(
-            new Change.Setup(), new Change.LoadFixtures(), new Change.Load(fresh(FIRST_ENTRIES)))) {
+            new Change.Setup(),
+            new Change.LoadFixtures(),
+            new Change.Load(writes.fresh(FIRST_ENTRIES)))) {
       recorder.prepare(change);
     }
     if (setting.features().contains(Feature.JOINS) || setting.features().contains(Feature.PATHS)) {
@@ -126,16 +114,17 @@ public final class Workload implements AutoCloseable {
     storesFound = gateways.stores(0);
     loadBegan = clock.micros();
     streams.reads(readsPerSecond, random -> ask(questions.view(random), anyMode(random)));
-    streams.writes(writesPerSecond, this::write);
+    streams.writes(writesPerSecond, writes::small);
     streams.reads(0.5, _ -> () -> recorder.read(gateways.choose(), View.SCAN, Mode.UNCACHED));
-    streams.writes(0.25, this::bulk);
+    streams.writes(0.25, writes::bulk);
     streams.reads(readsPerSecond / 10, random -> ask(questions.tagView(random), anyMode(random)));
     if (requests.stores().size() > 1) {
-      streams.writes(writesPerSecond / 20, this::retag);
+      streams.writes(writesPerSecond / 20, writes::retag);
     }
     if (setting.features().contains(Feature.REASONING)) {
       AtomicLong kinds = new AtomicLong();
-      streams.writes(1, random -> send(new Change.Classify(kinds.incrementAndGet()), random));
+      streams.writes(
+          1, random -> writes.send(new Change.Classify(kinds.incrementAndGet()), random));
     }
     streams.reads(readsPerSecond / 8, random -> fork(Shape.FORK, random, false));
     streams.reads(1, random -> fork(Shape.RARE_FORK, random, false));
@@ -153,7 +142,7 @@ public final class Workload implements AutoCloseable {
     streams.reads(readsPerSecond / 10, random -> ask(questions.entryView(random), anyMode(random)));
     streams.reads(0.5, _ -> ask(View.BALLAST, Mode.UNCACHED));
     streams.reads(2, random -> ask(View.STOCK, anyMode(random)));
-    streams.writes(0.25, this::medium);
+    streams.writes(0.25, writes::medium);
     streams.reads(1, _ -> () -> copies.look(gateways.choose()));
     List<Integer> masks = requests.homes().hiddenMasks();
     boolean limitsReaders =
@@ -187,7 +176,7 @@ public final class Workload implements AutoCloseable {
           TABLE_READS_PER_SECOND, random -> ask(questions.entryView(random), Mode.STORES));
     }
     if (features.contains(Feature.PATCHES)) {
-      streams.writes(0.5, this::patch);
+      streams.writes(0.5, writes::patch);
     }
     if (features.contains(Feature.ROLLBACKS)) {
       streams.writes(0.2, random -> () -> stock.step(random));
@@ -242,11 +231,11 @@ public final class Workload implements AutoCloseable {
             });
   }
 
-  private void keepTokens(boolean writes) throws IOException, InterruptedException {
-    if (!rights.makeTokens(writes)) {
+  private void keepTokens(boolean mayWrite) throws IOException, InterruptedException {
+    if (!rights.makeTokens(mayWrite)) {
       throw new IOException("could not make the tokens for some stores");
     }
-    streams.writes(0.2, _ -> () -> rights.makeTokens(writes));
+    streams.writes(0.2, _ -> () -> rights.makeTokens(mayWrite));
   }
 
   /** Serving copies would answer nearly everything else, and hide what the stores do. */
@@ -272,11 +261,7 @@ public final class Workload implements AutoCloseable {
 
   private Callable<?> writeWithSomeRights(List<Integer> masks, SplittableRandom random) {
     int hidden = masks.get(random.nextInt(1, masks.size()));
-    return () -> rights.write(hidden, fresh(RightsClient.WIDE_ENTRIES), random);
-  }
-
-  private Callable<?> retag(SplittableRandom random) {
-    return send(new Change.Retag(random.nextInt(Tags.ITEMS), random.nextInt(Tags.ITEMS)), random);
+    return () -> rights.write(hidden, writes.fresh(RightsClient.WIDE_ENTRIES), random);
   }
 
   private Callable<?> ask(View view, Mode mode) {
@@ -373,66 +358,6 @@ public final class Workload implements AutoCloseable {
     return requests;
   }
 
-  private Callable<?> write(SplittableRandom random) {
-    int first = random.nextInt(Entries.ACCOUNTS);
-    int second = (first + random.nextInt(1, Entries.ACCOUNTS)) % Entries.ACCOUNTS;
-    Change change =
-        switch (random.nextInt(10)) {
-          case 0, 1 -> new Change.Transfer(first, second, random.nextInt(1, 15));
-          case 2 -> new Change.Increment(Entries.ACCOUNTS + random.nextInt(Entries.COUNTERS));
-          case 3 -> new Change.Audit(first, second);
-          case 4 -> new Change.Enlist(questions.group());
-          default ->
-              new Change.Swap(fresh(random.nextInt(1, 4)), oldest(smallRanges, KEPT_SMALL_RANGES));
-        };
-    return send(change, random);
-  }
-
-  private Callable<?> bulk(SplittableRandom random) {
-    Range old = oldest(loads, KEPT_LOADS);
-    return send(
-        old.count() > 0 ? new Change.Unload(old) : new Change.Load(fresh(BULK_ENTRIES)), random);
-  }
-
-  private Callable<?> medium(SplittableRandom random) {
-    Range added = fresh(random.nextInt(MEDIUM_ENTRIES, 2 * MEDIUM_ENTRIES));
-    return send(new Change.Swap(added, oldest(mediumRanges, 1)), random);
-  }
-
-  /** Most are small, but some add as much as a load, or delete one. */
-  private Callable<?> patch(SplittableRandom random) {
-    boolean large = random.nextInt(8) == 0;
-    Range added = fresh(large ? BULK_ENTRIES : random.nextInt(1, 20));
-    Range removed = (large ? patchedInBulk : smallRanges).poll();
-    return send(new Change.Patch(added, removed == null ? Range.EMPTY : removed), random);
-  }
-
-  private Callable<?> send(Change change, SplittableRandom random) {
-    Repeat repeat = Repeat.any(random);
-    return () -> {
-      Write write = recorder.write(gateways.choose(), change, repeat);
-      if (write.acknowledgement().isPresent()) {
-        if (change instanceof Change.Swap(Range added, _)) {
-          (added.count() < MEDIUM_ENTRIES ? smallRanges : mediumRanges).add(added);
-        } else if (change instanceof Change.Load(Range added)) {
-          loads.add(added);
-        } else if (change instanceof Change.Patch(Range added, _)) {
-          (added.count() < BULK_ENTRIES ? smallRanges : patchedInBulk).add(added);
-        }
-        questions.hearOf(change);
-      }
-      return write;
-    };
-  }
-
-  private Range fresh(int count) {
-    return new Range(nextEntry.getAndAdd(count), count);
-  }
-
-  private static Range oldest(Queue<Range> ranges, int kept) {
-    return ranges.size() > kept ? ranges.remove() : Range.EMPTY;
-  }
-
   /** Sends far more large queries at once than the cluster can serve, and waits for all. */
   public void surge() throws InterruptedException {
     threads.invokeAll(Collections.nCopies(SURGE_QUERIES, this::askMuch));
@@ -462,7 +387,7 @@ public final class Workload implements AutoCloseable {
    */
   public void crowd(int gateway) throws InterruptedException {
     for (int count = 0; count < 100; count++) {
-      Change change = new Change.Swap(fresh(2), Range.EMPTY);
+      Change change = new Change.Swap(writes.fresh(2), Range.EMPTY);
       threads.submit(() -> recorder.write(gateway, change, Repeat.NEVER));
       Thread.sleep(20);
     }
@@ -471,7 +396,7 @@ public final class Workload implements AutoCloseable {
   /** Tries a wide write and a wide query on each gateway, and gives the first failure. */
   public Optional<Exchange> probe() throws InterruptedException {
     for (int gateway : gateways.inUse()) {
-      Change wide = new Change.Swap(fresh(12), Range.EMPTY);
+      Change wide = new Change.Swap(writes.fresh(12), Range.EMPTY);
       Exchange exchange = recorder.write(gateway, wide, Repeat.NEVER).attempts().getLast();
       for (Mode mode : List.of(Mode.STORES, Mode.UNCACHED)) {
         if (exchange.succeeded()) {

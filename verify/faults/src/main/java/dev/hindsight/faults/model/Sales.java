@@ -55,7 +55,7 @@ final class Sales {
         .formatted(key);
   }
 
-  /** Those of the store in one of the first {@link #PLACES}. */
+  /** The triples of the store in one of the first {@link #PLACES}. */
   static List<String> triples(int place) {
     List<String> triples = new ArrayList<>();
     for (int item = 0; item < ITEMS; item++) {

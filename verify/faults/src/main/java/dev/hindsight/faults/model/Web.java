@@ -39,7 +39,10 @@ public final class Web {
           Shape.SALES,
           Sales.SHORTCUTS.stream().map(name -> FROM_STORES + name).toList());
 
-  /** The same where a node's tables have the whole of the web's store. */
+  /**
+   * The shortcuts that some shapes are built to take where a node's tables have the whole of the
+   * web's store.
+   */
   public static final Map<Shape, List<String>> SHORTCUTS_ON_TABLES =
       Map.of(Shape.FED, List.of(FROM_STORES + "path read ahead"));
 
