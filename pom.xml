@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.hindsight</groupId>
   <artifactId>hindsight</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <description>A distributed SPARQL engine that learns its plans from past runs.</description>
   <licenses>

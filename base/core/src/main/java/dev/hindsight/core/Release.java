@@ -20,7 +20,10 @@ public record Release(String name, int lowestLevel, int highestLevel) {
   /** The level that release 0.6.0 adds. */
   public static final int THIRD_LEVEL = 3;
 
-  private static final int LATEST_LEVEL = 3;
+  /** The level that release 0.7.0 adds. */
+  public static final int FOURTH_LEVEL = 4;
+
+  private static final int LATEST_LEVEL = 4;
 
   public static final Release OWN =
       new Release(

@@ -168,7 +168,7 @@ public final class TestFederation implements Network, AutoCloseable {
 
   @Override
   public int level() {
-    return Release.THIRD_LEVEL;
+    return Release.OWN.highestLevel();
   }
 
   public EventLoopGroup loops() {

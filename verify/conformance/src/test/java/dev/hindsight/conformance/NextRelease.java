@@ -18,8 +18,8 @@ import javax.tools.ToolProvider;
  * to split a shard, and keepers' notes have a new format.
  */
 record NextRelease(Path classes) {
-  static final String RULE = "level 4 splits no shard";
-  static final String MESSAGE_SEEN = "a command of level 4 has come";
+  static final String RULE = "level 5 splits no shard";
+  static final String MESSAGE_SEEN = "a command of level 5 has come";
 
   /** Texts and their replacements, in turn. */
   private record Patch(String module, String type, List<String> edits) {
@@ -36,7 +36,7 @@ record NextRelease(Path classes) {
 
   private static final List<Patch> PATCHES =
       List.of(
-          new Patch("base/core", "core/Release", List.of("LATEST_LEVEL = 3", "LATEST_LEVEL = 4")),
+          new Patch("base/core", "core/Release", List.of("LATEST_LEVEL = 4", "LATEST_LEVEL = 5")),
           new Patch(
               "store/ledger",
               "ledger/client/RemoteLedger",
@@ -45,7 +45,7 @@ record NextRelease(Path classes) {
                       "private volatile boolean closed; Network wire;",
                   "quickestFirst = new", "wire = network; quickestFirst = new",
                   "Codec.command(new Encoder(),",
-                      "Codec.command(wire.level() >= 4 ? new Encoder().number(120) : new Encoder(),")),
+                      "Codec.command(wire.level() >= 5 ? new Encoder().number(120) : new Encoder(),")),
           new Patch(
               "store/ledger",
               "ledger/state/Codec",
@@ -69,7 +69,7 @@ record NextRelease(Path classes) {
                   "Outcome amend(WriteId id, Change change) {",
                   """
           Outcome amend(WriteId id, Change change) {
-            if (tables.catalog.level() >= 4 && change instanceof LayoutChange.SplitShard) {
+            if (tables.catalog.level() >= 5 && change instanceof LayoutChange.SplitShard) {
               return Refused.invalid("%s");
             }
           """
@@ -97,7 +97,7 @@ record NextRelease(Path classes) {
                   "NOTES.readIfIntact(notesFile",
                   "either(notesFile",
                   "NOTES.write(",
-                  "(wire.level() >= 4 ? NEXT : NOTES).write(")));
+                  "(wire.level() >= 5 ? NEXT : NOTES).write(")));
 
   static NextRelease buildIn(Path folder) throws IOException {
     List<String> arguments =

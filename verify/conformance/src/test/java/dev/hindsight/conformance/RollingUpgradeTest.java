@@ -74,7 +74,7 @@ class RollingUpgradeTest {
   }
 
   private void mixReleases() throws IOException {
-    assertHas("at level 3, the highest", next.succeeds(cluster, "upgrade", "--finish"));
+    assertHas("at level 4, the highest", next.succeeds(cluster, "upgrade", "--finish"));
     for (String node : NODES) {
       stop(node);
       TestFolders.copy(folderOf(node), copies.resolve(node));
@@ -82,8 +82,8 @@ class RollingUpgradeTest {
       serveFrom(node);
     }
     String shown = next.succeeds(cluster, "upgrade");
-    assertEquals(3, shown.lines().filter(line -> line.contains("levels 2 to 4")).count(), shown);
-    assertHas("at level 3. --finish raises it to 4", shown);
+    assertEquals(3, shown.lines().filter(line -> line.contains("levels 2 to 5")).count(), shown);
+    assertHas("at level 4. --finish raises it to 5", shown);
     cluster.command("split", "a");
 
     stop("node-3");
@@ -97,7 +97,7 @@ class RollingUpgradeTest {
     stop("node-3");
     assertHas("node-3 does not answer", next.run(cluster, "upgrade", "--finish").error());
     assertHas(
-        "now at level 4", next.succeeds(cluster, "upgrade", "--finish", "--without", "node-3"));
+        "now at level 5", next.succeeds(cluster, "upgrade", "--finish", "--without", "node-3"));
     assertOldReleaseIsRefused("node-3");
     Shell.failsWith("operator is refused", "cluster", "status", "--dir", cluster.local().folder());
 
@@ -111,7 +111,7 @@ class RollingUpgradeTest {
     NODES.forEach(node -> cluster.local().process(node).kill());
     assertOldReleaseIsRefused("node-3");
     next.succeeds(cluster, "up");
-    assertHas("at level 4", next.succeeds(cluster, "upgrade"));
+    assertHas("at level 5", next.succeeds(cluster, "upgrade"));
     assertEquals(written.get(), count(gatewayOf("node-1"), "?p"));
     Path notes = folderOf("node-1").resolve("replica/keeper/notes");
     assertEquals(
@@ -140,13 +140,13 @@ class RollingUpgradeTest {
     }
     assertEquals(0, forced.status(), forced.error());
     assertHas("token", forced.out());
-    assertHas("at level 4", next.succeeds(cluster, "upgrade"));
+    assertHas("at level 5", next.succeeds(cluster, "upgrade"));
   }
 
   private void assertOldReleaseIsRefused(String node) throws IOException {
     Map<Path, String> before = contentOf(folderOf(node));
     Shell.failsWith(
-        node + " is refused: the cluster is at level 4",
+        node + " is refused: the cluster is at level 5",
         "cluster",
         "start",
         node,
