@@ -27,11 +27,14 @@ final class Operators {
   /** Whether OR stands before the chain. */
   private boolean afterOr;
 
+  private boolean hasOr;
+
   /** Takes the next clause. Its own sign or NOT gives its {@code occur}. */
   void add(Conjunction conjunction, Occur occur, Clause clause) {
     if (conjunction != Conjunction.AND) {
       endChain();
       afterOr = conjunction == Conjunction.OR;
+      hasOr |= afterOr;
       if (afterOr && !earlier.isEmpty() && earlier.getLast().occur == Occur.MUST_NOT) {
         earlier.add(taken(earlier));
       }
@@ -58,14 +61,15 @@ final class Operators {
   }
 
   /** Empties a list into a group. Unlike in Lucene, one that only excludes matches all else. */
-  private static Item taken(List<Item> items) {
+  private Item taken(List<Item> items) {
     List<Clause> required = with(Occur.MUST, items);
     List<Clause> optional = with(Occur.SHOULD, items);
     Clause group =
         new Clause.Group(
             required.isEmpty() && optional.isEmpty() ? List.of(new Clause.Everything()) : required,
             optional,
-            with(Occur.MUST_NOT, items));
+            with(Occur.MUST_NOT, items),
+ hasOr);
     Clause result = items.size() == 1 && optional.size() == 1 ? optional.getFirst() : group;
     items.clear();
     return new Item(Occur.SHOULD, result);

@@ -5,13 +5,14 @@ import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.DoubleSupplier;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Scores literals for one search, on one thread. A score is the {@linkplain Clause weight} of what
- * matches over the literal's length, so it is about the share of the literal that was searched for.
+ * matches, over the literal's length plus the weight of the words that it lacks. So it is about the
+ * share that the literal and the search have in common. A literal that is the search's {@linkplain
+ * Search#name name}, but for case and accents, scores 1, and no other then scores more.
  */
 public final class Scorer {
   /** Longer literals count as this long. */
@@ -22,10 +23,27 @@ public final class Scorer {
     float weigh(CharTermAttribute word, boolean isFirst);
   }
 
+  /** What a clause comes to in the current text. */
+  private interface Tally {
+    /** It is 0 unless the clause matches. */
+    float weight();
+
+    /** What the text lacks of a clause that matches. */
+    default float lacking() {
+      return 0;
+    }
+  }
+
   private final List<WordTest> tests = new ArrayList<>();
   private final String language;
   private final Runnable pause;
-  private final DoubleSupplier total;
+  private final Tally total;
+  private final float fullWeight;
+  private final @Nullable String name;
+  private final String foldedName;
+
+  /** It is 0 if the search has no name. */
+  private final int nameLength;
 
   /** By test, its best word so far. */
   private final float[] weights;
@@ -42,6 +60,10 @@ public final class Scorer {
     language = search.words().language();
     total = compile(search.clause());
     weights = new float[tests.size()];
+    fullWeight = search.clause().weight();
+    name = search.name();
+    foldedName = name == null ? "" : Folding.fold(name);
+    nameLength = name == null ? 0 : name.codePointCount(0, name.length());
   }
 
   /** The length that divides a term's score, in characters. */
@@ -66,7 +88,44 @@ public final class Scorer {
     if (!levelled.equals(written)) {
       weighAll(levelled);
     }
-    return (float) total.getAsDouble() / length;
+    float weight = total.weight();
+    if (weight == 0) {
+      return 0;
+    }
+    if (mayBeName(weight, length) && Folding.fold(written).equals(foldedName)) {
+      return 1;
+    }
+    float share = weight / Math.max(length + total.lacking(), nameLength);
+    return name == null ? share : Math.min(1, share);
+  }
+
+  /** Whether a literal's text is the search's name, letter for letter. */
+  public boolean isExact(Slice term) {
+    return name != null && length(term) == nameLength && term.text().equals(name);
+  }
+
+  /** Whether a text of this weight and length can be the search's name. */
+  public boolean mayBeName(float weight, int length) {
+    return length == nameLength && weight >= fullWeight;
+  }
+
+  /**
+   * The most that a text other than the name scores with this weight. It rises with the weight, and
+   * falls with the length.
+   */
+  public float mostScore(float weight, int length) {
+    return weight / (length + (name == null ? 0 : Math.max(0, fullWeight - weight)));
+  }
+
+  /** The weight at which {@link #mostScore} reaches a score. */
+  public float leastWeight(float score, int length) {
+    float ifWhole = score * length;
+    return name == null ? ifWhole : Math.max(ifWhole, score * (length + fullWeight) / (1 + score));
+  }
+
+  /** The weight of the search's name if that has this length or more, and else infinity. */
+  public float weightOfName(int leastLength) {
+    return leastLength <= nameLength ? fullWeight : Float.POSITIVE_INFINITY;
   }
 
   private void weighAll(String reading) {
@@ -90,7 +149,7 @@ public final class Scorer {
     atStart = false;
   }
 
-  private DoubleSupplier compile(Clause clause) {
+  private Tally compile(Clause clause) {
     return switch (clause) {
       case Clause.Everything all -> all::weight;
       case Clause.Phrase phrase -> best(new PhraseTest(phrase));
@@ -102,16 +161,16 @@ public final class Scorer {
       case Clause.Pattern pattern -> best(new PatternTest(pattern));
       case Clause.Fuzzy fuzzy -> best(near(fuzzy));
       case Clause.FuzzyPhrase(var words) -> best(inARow(words.stream().map(Scorer::near).toList()));
-      case Clause.Group(var required, var optional, var excluded) ->
-          new Sum(compile(required), compile(optional), compile(excluded));
+      case Clause.Group group ->
+          new Sum(group, compile(group.required()), compile(group.optional()), compile(group.excluded()));
     };
   }
 
-  private List<DoubleSupplier> compile(List<Clause> clauses) {
+  private List<Tally> compile(List<Clause> clauses) {
     return clauses.stream().map(this::compile).toList();
   }
 
-  private DoubleSupplier best(WordTest test) {
+  private Tally best(WordTest test) {
     int index = tests.size();
     tests.add(test);
     return () -> weights[index];
@@ -191,25 +250,41 @@ public final class Scorer {
   }
 
   private record Sum(
-      List<DoubleSupplier> required, List<DoubleSupplier> optional, List<DoubleSupplier> excluded)
-      implements DoubleSupplier {
+      Clause.Group group, List<Tally> required, List<Tally> optional, List<Tally> excluded)
+      implements Tally {
     @Override
-    public double getAsDouble() {
-      double sum = 0;
-      for (DoubleSupplier clause : required) {
-        double weight = clause.getAsDouble();
+    public float weight() {
+      float sum = 0;
+      for (Tally clause : required) {
+        float weight = clause.weight();
         if (weight == 0) {
           return 0;
         }
         sum += weight;
       }
-      for (DoubleSupplier clause : excluded) {
-        if (clause.getAsDouble() > 0) {
+      for (Tally clause : excluded) {
+        if (clause.weight() > 0) {
           return 0;
         }
       }
-      for (DoubleSupplier clause : optional) {
-        sum += clause.getAsDouble();
+      for (Tally clause : optional) {
+        sum += clause.weight();
+      }
+      return sum;
+    }
+
+    @Override
+    public float lacking() {
+      float sum = 0;
+      for (Tally clause : required) {
+        sum += clause.lacking();
+      }
+      for (int at = 0; at < optional.size(); at++) {
+        if (optional.get(at).weight() > 0) {
+          sum += optional.get(at).lacking();
+        } else if (!group.isChoice()) {
+          sum += group.optional().get(at).weight();
+        }
       }
       return sum;
     }

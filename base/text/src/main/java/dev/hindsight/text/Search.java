@@ -10,12 +10,17 @@ import org.jspecify.annotations.Nullable;
  * The words of a {@code text:query}, parsed.
  *
  * @param words as they were written. With a language tag, only literals of that language match.
+ * @param name the text that it looks up, without escapes or enclosing quotes. Null if it has an
+ *     operator, a wildcard or a {@code ~}.
  */
-public record Search(Term words, Clause clause) {
+public record Search(Term words, Clause clause, @Nullable String name) {
   /** The function of a literal and the words that says whether it matches. No query can name it. */
   public static final String MATCHES = "textmatch";
 
-  /** The same for its score. */
+  /**
+   * The same for its score. With a third argument, it says whether the literal is the search's name
+   * letter for letter, which ranks it first among equal scores.
+   */
   public static final String SCORE = "textscore";
 
   /** One query asks for its search several times. A lost update does no harm. */
@@ -31,7 +36,7 @@ public record Search(Term words, Clause clause) {
             ErrorCode.QUERY_SYNTAX,
             "text:query needs a string to search for, not %.200s".formatted(words));
       }
-      search = new Search(words, SearchParser.read(words.text()));
+      search = SearchParser.read(words);
       RECENT[place] = search;
     }
     return search;

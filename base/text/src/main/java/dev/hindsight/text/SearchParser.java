@@ -1,5 +1,8 @@
 package dev.hindsight.text;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import dev.hindsight.core.Term;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.text.Operators.Conjunction;
@@ -25,6 +28,12 @@ final class SearchParser extends QueryParser {
   private static final int MOST_BRACKETS = 64;
 
   private static final Clause NO_WORDS = Clause.anyOf(List.of());
+
+  /** With nothing to join, an operator can only be meant as a word. */
+  private static final Pattern LONE_OPERATOR = Pattern.compile("\\s*(AND|OR|NOT)\\s*");
+
+  private static final Pattern QUOTED = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"", Pattern.DOTALL);
+  private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
   /** By Lucene's numbers. */
   private static final List<Conjunction> CONJUNCTIONS =
@@ -68,6 +77,7 @@ final class SearchParser extends QueryParser {
 
   private final String search;
   private int words;
+  private boolean isName = true;
 
   private SearchParser(String search) {
     super(NO_FIELD, Words.SPLITTER);
@@ -75,19 +85,28 @@ final class SearchParser extends QueryParser {
     setSplitOnWhitespace(true);
   }
 
-  static Clause read(String search) {
+  static Search read(Term words) {
+    String search = words.text();
     if (search.length() > MOST_CHARS) {
       throw tooLarge("has more than " + MOST_CHARS + " characters");
     }
     if (search.chars().filter(next -> next == '(').count() > MOST_BRACKETS) {
       throw tooLarge("has more than " + MOST_BRACKETS + " pairs of brackets");
     }
-    return new SearchParser(search).read();
+    SearchParser parser = new SearchParser(search);
+    Clause clause = search.isBlank() ? NO_WORDS : parser.read();
+    return new Search(words, clause, parser.isName ? parser.name() : null);
+  }
+
+  private String name() {
+    Matcher quoted = QUOTED.matcher(search);
+    return ESCAPE.matcher(quoted.matches() ? quoted.group(1) : search).replaceAll("$1");
   }
 
   private Clause read() {
+    boolean isLone = LONE_OPERATOR.matcher(search).matches();
     try {
-      return clause(parse(Folding.levelled(search)));
+      return clause(parse(isLone ? Folding.fold(search) : Folding.levelled(search)));
     } catch (ParseException malformed) {
       Token next = token.next;
       if (next == null || malformed.getCause() instanceof TokenMgrError) {
@@ -115,6 +134,7 @@ final class SearchParser extends QueryParser {
   @Override
   protected void addClause(
       List<BooleanClause> clauses, int conjunction, int sign, @Nullable Query query) {
+    isName &= conjunction == 0 && sign == 0;
     List<BooleanClause> alone = new ArrayList<>();
     super.addClause(
         alone,
@@ -158,6 +178,7 @@ final class SearchParser extends QueryParser {
 
   @Override
   protected @Nullable Query getPrefixQuery(String field, String text) {
+    isName = false;
     return words(field, text).isEmpty()
         ? null
         : new Parsed(new Glob(List.of(text, ""), "*").clause());
@@ -165,6 +186,7 @@ final class SearchParser extends QueryParser {
 
   @Override
   protected @Nullable Query getFuzzyQuery(String field, String text, float similarity) {
+    isName = false;
     List<String> all = words(field, text);
     List<Clause.Fuzzy> parts = new ArrayList<>();
     for (String word : all) {
@@ -190,6 +212,7 @@ final class SearchParser extends QueryParser {
   /** Lucene has checked the text's escapes, but leaves them in. */
   @Override
   protected Query getWildcardQuery(String field, String text) {
+    isName = false;
     if (text.length() > Words.MOST_CHARS) {
       throw tooLarge("has too long a wildcard at character " + (token.beginColumn + 1));
     }

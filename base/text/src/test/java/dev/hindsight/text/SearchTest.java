@@ -116,7 +116,38 @@ class SearchTest {
     assertEquals(1, score("warfarin~", "Warfarin"));
     assertEquals(0.25, score("warferin~", "Warfarin"));
     assertEquals(8f / 15, score("warfarin", "Warfarin sodium"));
-    assertEquals(14f / 15, score("warfarin sodium", "Warfarin sodium"));
+    assertEquals(1, score("warfarin sodium", "Warfarin sodium"));
+    assertEquals(8f / 15, score("warfarin sodium", "Warfarin"));
+    assertEquals(1, score("warfarin OR aspirin", "Warfarin"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Potassium chloride        | Potassium chloride   | Potassium
+          potassium chloride        | Potassium chloride   | Chloride potassium
+          potasium~ chloride~       | Potassium chloride   | Chloride
+          potass* chlor*            | Potassium chloride   | Potass
+          +potassium chloride       | Potassium chloride   | Potassium
+          (acute leukemia) OR gout  | Acute leukemia       | Leukemia
+          vitamin D vitamin K       | Vitamin D vitamin K  | Vitamin K
+          \\(\\+\\)\\-catechin  | (+)-catechin         | Catechin
+          "Leukemia, acute"         | Leukemia, acute      | Leukemia acute
+          """)
+  void theWholeNameScoresAboveAPartOfIt(String words, String whole, String part) {
+    assertTrue(score(words, whole) > score(words, part));
+    assertTrue(score(words, part) > 0);
+  }
+
+  @Test
+  void aLoneOperatorIsAWordAndABlankSearchFindsNothing() {
+    for (String word : List.of("AND", "OR", "NOT")) {
+      assertEquals(1, score(word, word));
+    }
+    assertEquals(0, score("", "a"));
+    assertEquals(0, score(" ", " "));
   }
 
   @Test
@@ -138,7 +169,6 @@ class SearchTest {
       delimiter = '|',
       textBlock =
           """
-          ''          | 1
           a AND       | 6
           (a b        | 5
           a ) b       | 3

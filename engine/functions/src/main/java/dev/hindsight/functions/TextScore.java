@@ -21,15 +21,23 @@ record TextScore(Formula literal, Formula words) implements Formula {
     return score(row) > 0;
   }
 
+  Boolean isExact(Row row) {
+    int id = literal.id(row);
+    return id != Terms.UNBOUND && scorer(row).isExact(row.read(id));
+  }
+
   private float score(Row row) {
+    Scorer scorer = scorer(row);
+    int id = literal.id(row);
+    return id == Terms.UNBOUND ? 0 : scorer.score(row.read(id));
+  }
+
+  private Scorer scorer(Row row) {
     Scope scope = row.scope();
-    Scorer scorer =
-        scope
+    return scope
             .local(this, HashMap<Term, Scorer>::new)
             .computeIfAbsent(
                 requireNonNull(words.term(row)),
                 it -> new Scorer(Search.of(it), scope::checkpoint));
-    int id = literal.id(row);
-    return id == Terms.UNBOUND ? 0 : scorer.score(row.read(id));
   }
 }

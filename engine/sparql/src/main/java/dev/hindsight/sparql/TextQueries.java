@@ -28,7 +28,7 @@ import org.apache.jena.sparql.core.Var;
  *
  * <pre>
  * (?s ?score ?l) text:query (:p "words" 10)   =>   limit 10
- *                                                    order by desc(?score), then ?l, then ?s
+ *                                                    order by desc(?score), exact first, ?l, ?s
  *                                                      bind ?score textscore(?l, "words")
  *                                                        filter textmatch(?l, "words")
  *                                                          ?s :p ?l
@@ -143,7 +143,9 @@ final class TextQueries {
     require(
         score instanceof Operand.Variable && !columns.contains(score),
         "needs a variable of its own for the score");
-    Ranking ranking = new Ranking((Operand.Variable) score, columns, limit);
+    Expression isExact =
+        new Expression.Call(Search.SCORE, List.of(literal, words, new Operand.Constant(Term.TRUE)));
+    Ranking ranking = new Ranking((Operand.Variable) score, isExact, columns, limit);
     List<Expression> operands = List.of(literal, words);
     List<Algebra> branches = new ArrayList<>();
     for (Operand predicate : predicates) {
@@ -161,8 +163,8 @@ final class TextQueries {
     return branches.size() == 1 ? branches.getFirst() : ranking.best(Patterns.union(branches));
   }
 
-  /** The columns break ties, in turn. */
-  private record Ranking(Operand.Variable score, List<Operand> columns, long limit) {
+  /** Among equal scores, the very text that was typed leads. The columns break other ties. */
+  private record Ranking(Operand.Variable score, Expression isExact, List<Operand> columns, long limit) {
     Algebra best(Algebra rows) {
       if (limit == NO_LIMIT) {
         return rows;
@@ -173,7 +175,7 @@ final class TextQueries {
               .distinct()
               .boxed()
               .toList();
-      Algebra sorted = new Algebra.Order(rows, List.of(new Algebra.SortKey(score, true)));
+      Algebra sorted = new Algebra.Order(rows, List.of(new Algebra.SortKey(score, true), new Algebra.SortKey(isExact, true)));
       return new Algebra.Window(new Algebra.Project(sorted, slots), 0, limit);
     }
   }

@@ -13,7 +13,8 @@ import org.apache.lucene.util.IntsRef;
 
 /**
  * Finds the objects of a search's best rows. A segment's documents come in the order in which equal
- * weights rank. So once one has lost, Lucene is told to pass over all that weigh no more.
+ * weights rank. So once one has lost, Lucene is told to pass over all that weigh no more, unless
+ * the name that is looked up may be among them.
  */
 final class BestMatches {
   /** Keeps a weight below the exact one, however floats are rounded. */
@@ -22,7 +23,7 @@ final class BestMatches {
   /** Weights are multiples of a sixteenth. Lucene rounds a much smaller difference away. */
   private static final float HALF_A_STEP = 1f / 32;
 
-  private record Match(int id, float score, int rows) {}
+  private record Match(int id, float score, boolean isExact, int rows) {}
 
   private final Search search;
   private final int wanted;
@@ -52,7 +53,8 @@ final class BestMatches {
   }
 
   void offer(Segment segment) {
-    if (search.clause().weight() < leastWeight(segment.length(0, 1))) {
+    int shortest = segment.length(0, 1);
+    if (search.clause().weight() < Math.min(leastWeight(shortest), scorer.weightOfName(shortest))) {
       return;
     }
     try {
@@ -76,13 +78,14 @@ final class BestMatches {
       length = segment.length(documents.docID(), length);
       float weight = weights.score();
       int id = ids.applyAsInt(documents.docID());
-      boolean hasChance = isGoodEnough(new Match(id, weight / length, 0));
-      if (hasChance) {
+      boolean hasChance = isGoodEnough(new Match(id, scorer.mostScore(weight, length), false, 0));
+      if (hasChance || scorer.mayBeName(weight, length)) {
         offer(id);
       } else {
         words.pauseAtTimes();
       }
       float needed = Math.max(leastWeight(length), hasChance ? 0 : weight + HALF_A_STEP);
+      needed = Math.min(needed, scorer.weightOfName(length) * ROUNDING);
       if (needed > least) {
         least = needed;
         weights.setMinCompetitiveScore(least);
@@ -97,7 +100,7 @@ final class BestMatches {
       return;
     }
     terms.read(id, one);
-    Match match = new Match(id, scorer.score(one), own);
+    Match match = new Match(id, scorer.score(one), scorer.isExact(one), own);
     if (match.score > 0 && isGoodEnough(match)) {
       worstFirst.add(match);
       rows += own;
@@ -111,15 +114,18 @@ final class BestMatches {
     return rows < wanted || compare(match, worstFirst.element()) > 0;
   }
 
-  /** A text of this length has no chance with less. */
+  /** A text of this length, other than the name, has no chance with less. */
   private float leastWeight(int length) {
-    return rows < wanted ? 0 : worstFirst.element().score * length * ROUNDING;
+    return rows < wanted ? 0 : scorer.leastWeight(worstFirst.element().score, length) * ROUNDING;
   }
 
   /** The better is the greater. */
   private int compare(Match first, Match second) {
     if (first.score != second.score) {
       return Float.compare(first.score, second.score);
+    }
+    if (first.isExact != second.isExact) {
+      return Boolean.compare(first.isExact, second.isExact);
     }
     terms.read(second.id, one);
     terms.read(first.id, other);

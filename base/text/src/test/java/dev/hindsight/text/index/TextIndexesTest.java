@@ -1,5 +1,6 @@
 package dev.hindsight.text.index;
 
+import org.apache.lucene.queryparser.classic.QueryParser;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -254,6 +255,9 @@ class TextIndexesTest {
     String regex = texts.regex(text);
     Pattern pattern = Pattern.compile(regex, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
     try (IndexSnapshot index = indexes.snapshot(LABEL, 7)) {
+      if (text.length() < 100) {
+ compareSearch(index, Term.string(QueryParser.escape(text)));
+}
       return compareSearch(index, texts.search())
           + covers(
               index,
@@ -285,7 +289,7 @@ class TextIndexesTest {
         scores.keySet().stream()
             .filter(term -> scores.get(term) > 0 && labels.ids.get(term) % hidden > 0)
             .sorted(
-                Comparator.<Term, Float>comparing(scores::get).reversed().thenComparing(it -> it))
+                Comparator.<Term, Float>comparing(scores::get).reversed().thenComparing(it -> !it.text().equals(search.name())).thenComparing(it -> it))
             .limit(wanted)
             .collect(Collectors.toSet());
     assertEquals(

@@ -14,7 +14,7 @@ import java.util.List;
  *
  * <pre>
  * limit 10
- *   order by desc(?score), then ?l
+ *   order by desc(?score), then the exact name first, then ?l
  *     bind ?score textscore(?l, $1)
  *       filter textmatch(?l, $1)       =>   filter textmatch(?l, $1, 10)
  *         ?s :p ?l
@@ -42,9 +42,11 @@ final class SearchLimit {
         && value.arguments().getFirst().equals(literal)
         && !triple.subject().equals(literal)
         && modifiers.get(count - 1) instanceof Algebra.Order(_, var keys)
-        && keys.size() >= 2
+        && keys.size() >= 3
         && keys.get(0).equals(new Algebra.SortKey(new Operand.Variable(score), true))
-        && keys.get(1).equals(Algebra.SortKey.tieBreak(literal.slot()))
+        && keys.get(1) instanceof Algebra.SortKey(Expression.Call isExact, _)
+        && isExact.function().equals(Search.SCORE)
+        && keys.get(2).equals(Algebra.SortKey.tieBreak(literal.slot()))
         && modifiers.get(count - 2) instanceof Algebra.Project
         && modifiers.get(count - 3) instanceof Algebra.Window(_, long offset, long limit)
         && offset == 0

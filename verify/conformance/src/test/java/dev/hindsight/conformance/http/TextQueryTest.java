@@ -1,5 +1,10 @@
 package dev.hindsight.conformance.http;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.IOException;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -67,6 +72,35 @@ class TextQueryTest extends OnSmallCluster {
     expect(
         "w,0.25,Warfarin", "SELECT ?s ?n ?l { (?s ?n ?l) text:query (rdfs:label 'warferin~' 1) }");
     expect("2", "SELECT ?x { ?s text:query ('aspirin' 5) ; :list (1 ?x) }");
+  }
+
+  @Test
+  void eachNameThatIsEscapedAsTheGuideSaysFindsItselfFirst() throws IOException {
+    List<String> names =
+        List.of(
+            "Potassium",
+            "Potassium chloride",
+            "potassium chloride",
+            "Chloride potassium",
+            "(+)-catechin",
+            "Catechin",
+            "NOT",
+            "Melanoma",
+            "Melanoma, NOT otherwise specified",
+            "NORMAL");
+    names.forEach(name -> update("INSERT DATA { [] :name '" + name + "' }"));
+    Matcher recipe =
+        Pattern.compile("`(BIND[^`]* AS \\?words\\))`")
+            .matcher(Files.readString(Path.of("../../docs/guides/search.md")));
+    assertTrue(recipe.find());
+    expect(
+        Integer.toString(names.size()),
+        """
+        SELECT (COUNT(*) AS ?n) {
+          { [] :name ?typed } UNION { VALUES ?typed { '' ' ' } } %s
+          (?s ?score ?found) text:query (:name ?words 1) FILTER(?found = ?typed && ?score = 1) }
+        """
+            .formatted(recipe.group(1)));
   }
 
   @Test
