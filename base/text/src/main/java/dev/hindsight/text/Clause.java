@@ -11,11 +11,15 @@ public sealed interface Clause {
 
   /** There must be at least one. */
   static Clause allOf(List<Clause> clauses) {
-    return clauses.size() == 1 ? clauses.getFirst() : new Group(clauses, List.of(), List.of(), false);
+    return clauses.size() == 1
+        ? clauses.getFirst()
+        : new Group(clauses, List.of(), List.of(), false);
   }
 
   static Clause anyOf(List<Clause> clauses) {
-    return clauses.size() == 1 ? clauses.getFirst() : new Group(List.of(), clauses, List.of(), true);
+    return clauses.size() == 1
+        ? clauses.getFirst()
+        : new Group(List.of(), clauses, List.of(), true);
   }
 
   record Everything() implements Clause {
@@ -93,9 +97,11 @@ public sealed interface Clause {
    * It weighs as much as its matching clauses together. If none is required, an optional one must
    * match.
    *
-   * @param isChoice whether OR joins the optional ones, so that a text loses nothing by lacking some
+   * @param isChoice whether OR joins the optional ones, so that a text loses nothing by lacking
+   *     some
    */
-  record Group(List<Clause> required, List<Clause> optional, List<Clause> excluded, boolean isChoice)
+  record Group(
+      List<Clause> required, List<Clause> optional, List<Clause> excluded, boolean isChoice)
       implements Clause {
     @Override
     public float weight() {

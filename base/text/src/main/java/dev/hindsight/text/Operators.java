@@ -69,7 +69,7 @@ final class Operators {
             required.isEmpty() && optional.isEmpty() ? List.of(new Clause.Everything()) : required,
             optional,
             with(Occur.MUST_NOT, items),
- hasOr);
+            hasOr);
     Clause result = items.size() == 1 && optional.size() == 1 ? optional.getFirst() : group;
     items.clear();
     return new Item(Occur.SHOULD, result);

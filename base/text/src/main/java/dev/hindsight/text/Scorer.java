@@ -162,7 +162,11 @@ public final class Scorer {
       case Clause.Fuzzy fuzzy -> best(near(fuzzy));
       case Clause.FuzzyPhrase(var words) -> best(inARow(words.stream().map(Scorer::near).toList()));
       case Clause.Group group ->
-          new Sum(group, compile(group.required()), compile(group.optional()), compile(group.excluded()));
+          new Sum(
+              group,
+              compile(group.required()),
+              compile(group.optional()),
+              compile(group.excluded()));
     };
   }
 

@@ -1,14 +1,14 @@
 package dev.hindsight.text;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import dev.hindsight.core.Term;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
 import dev.hindsight.text.Operators.Conjunction;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.queryparser.classic.QueryParser;
 import org.apache.lucene.queryparser.classic.Token;
@@ -32,7 +32,8 @@ final class SearchParser extends QueryParser {
   /** With nothing to join, an operator can only be meant as a word. */
   private static final Pattern LONE_OPERATOR = Pattern.compile("\\s*(AND|OR|NOT)\\s*");
 
-  private static final Pattern QUOTED = Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"", Pattern.DOTALL);
+  private static final Pattern QUOTED =
+      Pattern.compile("\"((?:[^\"\\\\]++|\\\\.)*+)\"", Pattern.DOTALL);
   private static final Pattern ESCAPE = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
   /** By Lucene's numbers. */

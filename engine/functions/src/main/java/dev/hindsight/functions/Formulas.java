@@ -166,7 +166,10 @@ final class Formulas {
       case "langmatches" -> TagCondition.orElse(relation(in, Strings::languageMatches), arguments);
       case "regex" -> regex(in, arguments);
       case Search.MATCHES -> (Condition) new TextScore(in[0], in[1])::truth;
-      case Search.SCORE -> in.length > 2 ? (Condition) new TextScore(in[0], in[1])::isExact : new TextScore(in[0], in[1]);
+      case Search.SCORE ->
+          in.length > 2
+              ? (Condition) new TextScore(in[0], in[1])::isExact
+              : new TextScore(in[0], in[1]);
       case "replace" -> variadic(in, Regex::replace);
       case "md5" -> unary(in, term -> Strings.digest(term, "MD5"));
       case "sha1", "sha256", "sha384", "sha512" ->

@@ -35,9 +35,8 @@ record TextScore(Formula literal, Formula words) implements Formula {
   private Scorer scorer(Row row) {
     Scope scope = row.scope();
     return scope
-            .local(this, HashMap<Term, Scorer>::new)
-            .computeIfAbsent(
-                requireNonNull(words.term(row)),
-                it -> new Scorer(Search.of(it), scope::checkpoint));
+        .local(this, HashMap<Term, Scorer>::new)
+        .computeIfAbsent(
+            requireNonNull(words.term(row)), it -> new Scorer(Search.of(it), scope::checkpoint));
   }
 }

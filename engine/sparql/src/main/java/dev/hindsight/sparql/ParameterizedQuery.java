@@ -56,6 +56,10 @@ public final class ParameterizedQuery {
   private record Mention(String name, Place place, int start, int end) {}
 
   private final String text;
+
+  /** Part of each placeholder. It is a hash of the text, so nothing in the text can equal one. */
+  private final String mark;
+
   private final Map<String, Set<Place>> places = new LinkedHashMap<>();
   private final List<Mention> rewritten = new ArrayList<>();
 
@@ -66,6 +70,7 @@ public final class ParameterizedQuery {
    */
   public ParameterizedQuery(String text) {
     this.text = text;
+    mark = Integer.toUnsignedString(Term.string(text).hashCode(), Character.MAX_RADIX);
     List<Token> tokens = tokensOf(text);
     int[] lineStarts =
         IntStream.concat(
@@ -154,7 +159,7 @@ public final class ParameterizedQuery {
     return new QueryText(filled.append(text, copied, text.length()).toString(), base, bindings);
   }
 
-  private static void write(
+  private void write(
       Mention mention, List<Term> terms, StringBuilder out, Map<String, Term> bindings) {
     if (mention.place == Place.COUNT) {
       out.append(Long.parseLong(terms.getFirst().text()));
@@ -163,10 +168,10 @@ public final class ParameterizedQuery {
     for (int at = 0; at < terms.size(); at++) {
       String key;
       if (mention.place == Place.MEMBERS) {
-        key = mention.name + "__member" + at;
+        key = mention.name + "__" + mark + "_" + at;
         out.append(at == 0 ? "?" : ", ?").append(key);
       } else {
-        key = Bindings.PLACEHOLDER + mention.name + ":" + at;
+        key = Bindings.PLACEHOLDER + mention.name + ":" + mark + ":" + at;
         out.append('<').append(key).append('>');
       }
       bindings.put(key, terms.get(at));

@@ -164,7 +164,8 @@ final class TextQueries {
   }
 
   /** Among equal scores, the very text that was typed leads. The columns break other ties. */
-  private record Ranking(Operand.Variable score, Expression isExact, List<Operand> columns, long limit) {
+  private record Ranking(
+      Operand.Variable score, Expression isExact, List<Operand> columns, long limit) {
     Algebra best(Algebra rows) {
       if (limit == NO_LIMIT) {
         return rows;
@@ -175,7 +176,9 @@ final class TextQueries {
               .distinct()
               .boxed()
               .toList();
-      Algebra sorted = new Algebra.Order(rows, List.of(new Algebra.SortKey(score, true), new Algebra.SortKey(isExact, true)));
+      Algebra sorted =
+          new Algebra.Order(
+              rows, List.of(new Algebra.SortKey(score, true), new Algebra.SortKey(isExact, true)));
       return new Algebra.Window(new Algebra.Project(sorted, slots), 0, limit);
     }
   }

@@ -1,6 +1,5 @@
 package dev.hindsight.text.index;
 
-import org.apache.lucene.queryparser.classic.QueryParser;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -36,6 +35,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.lucene.queryparser.classic.QueryParser;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -256,8 +256,8 @@ class TextIndexesTest {
     Pattern pattern = Pattern.compile(regex, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
     try (IndexSnapshot index = indexes.snapshot(LABEL, 7)) {
       if (text.length() < 100) {
- compareSearch(index, Term.string(QueryParser.escape(text)));
-}
+        compareSearch(index, Term.string(QueryParser.escape(text)));
+      }
       return compareSearch(index, texts.search())
           + covers(
               index,
@@ -289,7 +289,10 @@ class TextIndexesTest {
         scores.keySet().stream()
             .filter(term -> scores.get(term) > 0 && labels.ids.get(term) % hidden > 0)
             .sorted(
-                Comparator.<Term, Float>comparing(scores::get).reversed().thenComparing(it -> !it.text().equals(search.name())).thenComparing(it -> it))
+                Comparator.<Term, Float>comparing(scores::get)
+                    .reversed()
+                    .thenComparing(it -> !it.text().equals(search.name()))
+                    .thenComparing(it -> it))
             .limit(wanted)
             .collect(Collectors.toSet());
     assertEquals(

@@ -2,14 +2,13 @@ package dev.hindsight.gateway.named;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.math.BigDecimal;
@@ -21,8 +20,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.error.YAMLException;
 
-/** The YAML in a query's leading {@code #+} lines. What it leaves out is null. */
+/** The YAML in a query's {@code #+} lines. What it leaves out is null. */
 record Header(
     @Nullable String summary,
     @Nullable String description,
@@ -46,15 +46,26 @@ record Header(
 
   private static final String MARK = "#+";
 
+  static final Header NONE = new Header(null, null, null, null);
+
   /** The comments and blank lines before the query's first token. */
   private static final Pattern COMMENTS = Pattern.compile("(?:\\s++|#[^\\r\\n]*+)*+");
 
-  private static final YAMLMapper YAML =
-      YAMLMapper.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+  /** A later line of the header, as its group, or else a token in which a # begins no such line. */
+  private static final Pattern LATER =
+      Pattern.compile(
+          String.join(
+              "|",
+              "(?m)^[ \\t]*+(#\\+(?!\\S)[^\\r\\n]*+)",
+              "#[^\\r\\n]*+",
+              "<[^<>\\s\"]*+>",
+              "\\\\.",
+              "(?<quote>\"\"\"|'{3}|\"|')(?:\\\\.|(?!\\k<quote>)[^\\\\])*+\\k<quote>"));
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder()
           .enable(DeserializationFeature.ACCEPT_SINGLE_VALUE_AS_ARRAY)
           .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .build();
 
@@ -69,20 +80,46 @@ record Header(
     return text.substring(0, end).replaceAll("#[^\\r\\n]*+", "") + text.substring(end);
   }
 
+  /** From all lines that begin with the mark, wherever they stand. */
   static Header of(String text) {
-    String yaml =
-        text.substring(0, endOfComments(text))
-            .lines()
-            .map(String::stripLeading)
-            .map(line -> line.startsWith(MARK) ? line.substring(MARK.length()) : "")
-            .collect(Collectors.joining("\n"));
-    try {
-      Header header = yaml.isBlank() ? null : YAML.readValue(yaml, Header.class);
-      return header == null ? new Header(null, null, null, null) : header;
-    } catch (JsonProcessingException wrong) {
-      throw new HindsightException(
-          ErrorCode.BAD_REQUEST, "the #+ lines are wrong" + explain(wrong));
+    int end = endOfComments(text);
+    StringBuilder yaml = new StringBuilder(leading(text));
+    Matcher later = LATER.matcher(text).region(end, text.length());
+    while (later.find()) {
+      if (later.group(1) != null) {
+        yaml.append('\n').append(later.group(1).substring(MARK.length()));
+      }
     }
+    return read(yaml.toString());
+  }
+
+  /** From the lines before the query's first token alone, as release 0.6.0 read it. */
+  static Header ofLeadingLines(String text) {
+    return read(leading(text));
+  }
+
+  private static String leading(String text) {
+    return text.substring(0, endOfComments(text))
+        .lines()
+        .map(String::stripLeading)
+        .map(line -> line.startsWith(MARK) ? line.substring(MARK.length()) : "")
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static Header read(String yaml) {
+    try {
+      Header header =
+          yaml.isBlank() ? null : MAPPER.treeToValue(YamlTexts.read(yaml), Header.class);
+      return header == null ? NONE : header;
+    } catch (JsonProcessingException wrong) {
+      throw refusal(explain(wrong));
+    } catch (YAMLException wrong) {
+      throw refusal(": " + String.valueOf(wrong.getMessage()).replaceAll("\\s+", " "));
+    }
+  }
+
+  private static HindsightException refusal(String problem) {
+    return new HindsightException(ErrorCode.BAD_REQUEST, "the #+ lines are wrong" + problem);
   }
 
   private static String explain(JsonProcessingException wrong) {
@@ -103,7 +140,7 @@ record Header(
           case InvalidFormatException format when format.getTargetType() == ValueType.class ->
               "the types are "
                   + Stream.of(ValueType.values())
-                      .map(type -> YAML.convertValue(type, String.class))
+                      .map(type -> MAPPER.convertValue(type, String.class))
                       .collect(Collectors.joining(", "));
           case MismatchedInputException _ -> "that is not the kind of value that belongs there";
           default -> wrong.getOriginalMessage().replaceAll("\\s+", " ");

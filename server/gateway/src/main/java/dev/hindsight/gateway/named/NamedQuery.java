@@ -20,14 +20,42 @@ import org.jspecify.annotations.Nullable;
 /** A query's text, with its header read and its parameters found. Immutable. */
 public final class NamedQuery {
   final Header header;
-  final Map<String, Parameter> parameters = new LinkedHashMap<>();
+  final Map<String, Parameter> parameters;
 
   private final ParameterizedQuery query;
 
-  /** Refuses a text whose header or parameters are wrong. It does not parse the query. */
+  /** Why the text may not be stored. */
+  private final @Nullable HindsightException flaw;
+
+  private final boolean isCallable;
+
+  /**
+   * Reads a text, but does not parse the query. It takes any that an earlier release has stored, so
+   * one whose header or parameters are wrong is refused only when it is checked or called.
+   */
   public NamedQuery(String text) {
-    header = Header.of(text);
     query = new ParameterizedQuery(Header.without(text));
+    Header read = null;
+    Map<String, Parameter> found = Map.of();
+    HindsightException first = null;
+    for (var reading : List.<Function<String, Header>>of(Header::of, Header::ofLeadingLines)) {
+      try {
+        Header tried = reading.apply(text);
+        found = parametersOf(tried, query);
+        read = tried;
+        break;
+      } catch (HindsightException wrong) {
+        first = first == null ? wrong : first;
+      }
+    }
+    header = Objects.requireNonNullElse(read, Header.NONE);
+    parameters = found;
+    flaw = first;
+    isCallable = read != null;
+  }
+
+  private static Map<String, Parameter> parametersOf(Header header, ParameterizedQuery query) {
+    Map<String, Parameter> parameters = new LinkedHashMap<>();
     Map<String, Header.@Nullable Declaration> declared =
         Objects.requireNonNullElse(header.parameters(), Map.of());
     Stream.concat(declared.keySet().stream(), query.places().keySet().stream())
@@ -40,6 +68,14 @@ public final class NamedQuery {
                         name,
                         Objects.requireNonNullElse(declared.get(name), Header.Declaration.NONE),
                         query.places().getOrDefault(name, Set.of()))));
+    return parameters;
+  }
+
+  private void requireCallable() {
+    if (flaw != null && !isCallable) {
+      throw new HindsightException(
+          flaw.code(), "the query must be corrected and stored again: " + flaw.getMessage());
+    }
   }
 
   /** Loads the YAML reader, whose hundreds of classes would hold up an event loop at first use. */
@@ -52,6 +88,9 @@ public final class NamedQuery {
 
   /** Refuses a query that no call could run. Its parameters must not have the names of options. */
   public NamedQuery checked(Predicate<String> isOption) {
+    if (flaw != null) {
+      throw flaw;
+    }
     for (Parameter parameter : parameters.values()) {
       if (isOption.test(parameter.name)) {
         throw parameter.wrong("has the name of an option of every call; give it another");
@@ -77,6 +116,7 @@ public final class NamedQuery {
 
   /** Refuses a name that is no parameter. A misspelt one would otherwise get its default. */
   public void requireParameter(String name) {
+    requireCallable();
     if (!parameters.containsKey(name)) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
@@ -93,6 +133,7 @@ public final class NamedQuery {
    */
   public QueryText bind(
       Function<String, List<String>> given, Map<String, Term> bindings, String base) {
+    requireCallable();
     Map<String, List<Term>> values = new HashMap<>();
     bindings.forEach((name, term) -> values.put(name, List.of(term)));
     for (Parameter parameter : parameters.values()) {

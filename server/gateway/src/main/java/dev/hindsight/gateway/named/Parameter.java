@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.TermKind;
 import dev.hindsight.sparql.ParameterizedQuery.Place;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -13,12 +14,20 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One parameter of a named query. */
 final class Parameter {
   /** The most values that a list may have. */
   static final int MOST_VALUES = 5000;
+
+  /** Begins a whole IRI. An id such as {@code DOID:1} only looks as if it had a scheme. */
+  private static final Pattern WHOLE_IRI = Pattern.compile("(?i)[a-z][a-z0-9+.-]{0,30}://|urn:");
+
+  private static final Pattern SEPARATOR = Pattern.compile("[,;]");
+  private static final Pattern NEXT_IRI =
+      Pattern.compile(SEPARATOR.pattern() + "(?:" + WHOLE_IRI.pattern() + ")");
 
   final String name;
   final ValueType type;
@@ -82,12 +91,39 @@ final class Parameter {
   /** The terms for the values that a call gives, which may be none. */
   List<Term> read(List<String> values) {
     if (!values.isEmpty()) {
-      return terms(values);
+      List<Term> terms = terms(values);
+      if (choices == null && terms.stream().anyMatch(term -> term.kind() == TermKind.IRI)) {
+        values.forEach(this::requireOneIri);
+      }
+      return terms;
     }
     if (defaults == null) {
       throw wrong("is missing");
     }
     return defaults;
+  }
+
+  /** Such values would make a valid IRI that names nothing, and so an empty answer. */
+  private void requireOneIri(String value) {
+    String base = declared.base();
+    boolean isId = base != null && !value.startsWith(base);
+    if (isId && WHOLE_IRI.matcher(value).lookingAt()) {
+      throw wrong(
+          "must be an id, or an IRI that begins %s, and '%.100s' is neither"
+              .formatted(base, value));
+    }
+    boolean isQuoted = value.startsWith("<") || value.startsWith("\"");
+    // The query of an address may well list other addresses.
+    String path = value.split("\\?", 2)[0];
+    if (!isQuoted && (isId && declared.list() ? SEPARATOR : NEXT_IRI).matcher(path).find()) {
+      throw wrong(
+          "has several values in '%.100s'; %s"
+              .formatted(
+                  value,
+                  declared.list()
+                      ? "repeat the parameter for each, and send an id that has a comma as its whole IRI"
+                      : "it takes one"));
+    }
   }
 
   private List<Term> terms(List<String> values) {

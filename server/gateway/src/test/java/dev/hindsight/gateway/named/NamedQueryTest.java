@@ -54,6 +54,9 @@ class NamedQueryTest {
           {type: string}                  | 10                   | "10"
           {type: string, language: en}    | hi                   | "hi"@en
           {type: integer}                 | +010                 | 10
+          {type: integer, maximum: 010}   | 10                   | 10
+          {type: iri, base: "urn:x:"}     | Washington,_D.C.     | <urn:x:Washington,_D.C.>
+          {type: string, enum: &a [b], default: *a} | b          | "b"
           {type: decimal}                 | 1.50                 | 1.50
           {type: double, maximum: 1}      | 5e-8                 | 5e-8
           {type: boolean}                 | true                 | true
@@ -89,6 +92,10 @@ class NamedQueryTest {
           {type: date}                 | 2026-02-30
           {type: string, enum: [a, b]} | c
           {}                           | aspirin
+          {type: integer, maximum: 010}| 11
+          {type: iri, base: "urn:a:"}  | urn:b:1
+          {type: iri, base: "http://a/"} | https://a/1
+          {type: iri}                  | http://a/1,http://a/2
           {}                           | "a" . ?s ?p ?o
           """)
   void aValueOfAnotherTypeIsRefusedByName(String declaration, String value) {
@@ -149,6 +156,65 @@ class NamedQueryTest {
   }
 
   @Test
+  void aListThatIsSentAsOneValueIsRefused() {
+    String text =
+        "#+ parameters: {x: {type: iri, base: 'http://a/', list: true}}\nASK { VALUES ?s { $x } }";
+    for (String value : List.of("1,2", "1;2", "http://a/1,http://a/2")) {
+      String problem =
+          assertThrows(HindsightException.class, () -> call(text, "x", value)).getMessage();
+      assertTrue(problem.contains("'x'") && problem.contains("repeat"), problem);
+    }
+    assertMeans("ASK { VALUES ?s { <http://a/1,2> } }", text, "x", "http://a/1,2");
+  }
+
+  @Test
+  void anAliasStandsForItsAnchorsValue() {
+    assertMeans(
+        "ASK { ?s <urn:a> 'warfarin' ; <urn:b> 'warfarin' }",
+        "#+ parameters: {a: &all {type: string, default: &usual warfarin}, b: {type: string, default: *usual}}\n"
+            + "ASK { ?s <urn:a> $a ; <urn:b> $b }");
+  }
+
+  @Test
+  void linesOfTheHeaderCountWhereverTheyStandButInAString() {
+    String query =
+        """
+        #+ parameters:
+        PREFIX : <urn:it's#>
+        #+   x: {type: string, default: 7}
+        #+++++++ # Don't take this for one.
+        ASK { ?s :p \"""
+        #+ no: "key"
+        \""", $x,
+          #+   y: {type: integer, maximum: 3}
+          $y }
+        """;
+    assertMeans(query.replace("$x", "'7'").replace("$y", "3"), query, "y", "3");
+    assertThrows(HindsightException.class, () -> call(query, "y", "4"));
+  }
+
+  @Test
+  void aTextThatOnlyAnEarlierReleaseWouldStoreCanStillBeListed() {
+    NamedQuery remark = new NamedQuery("ASK {\n#+ a remark\n?s ?p $x }");
+    assertThrows(HindsightException.class, () -> remark.checked(_ -> false));
+    assertEquals(
+        Map.of("x", Term.integer(1)),
+        remark.bind(_ -> List.of("1"), Map.of(), Queries.DEFAULT_BASE).bindings());
+    NamedQuery alias =
+        new NamedQuery("#+ parameters: {x: {type: string, default: *a}}\nASK { ?s ?p $x }");
+    assertThrows(
+        HindsightException.class, () -> alias.bind(_ -> List.of(), Map.of(), Queries.DEFAULT_BASE));
+  }
+
+  @Test
+  void whatIsWrittenIsNeverTakenForAPlaceholder() {
+    String query =
+        "ASK { VALUES ?s { $l } ?s <hindsight:l:0> ?l__member0 FILTER(?l__member0 IN ($l)) }";
+    assertMeans(
+        query.replace("$l", "<urn:a>"), "#+ parameters: {l: {list: true}}\n" + query, "l", "urn:a");
+  }
+
+  @Test
   void aListInAServiceIsSentAsItsTerms() {
     String query = "SELECT * { SERVICE <http://other.invalid/> { VALUES ?s { $all } ?s ?p ?o } }";
     for (String last : List.of("urn:b", "urn:c")) {
@@ -176,6 +242,8 @@ class NamedQueryTest {
           parameters: {x: {type: string, base: "urn:"}}   | 'x'
           parameters: {x: {}, x: {}}                      | 'x'
           parameters: {unused: {}}                        | unused
+          parameters: {x: {default: *none}}               | none
+          parameters: &a {x: *a}                          | aliases
           parameters: [x]                                 | parameters
           parameters: {x                                  | #+
           """)
