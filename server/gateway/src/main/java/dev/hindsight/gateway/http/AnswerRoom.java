@@ -25,7 +25,7 @@ public final class AnswerRoom {
     }
     boolean parks = !exchange.mayRefuse();
     if (parks) {
-      exchange.connection().park(client, exchange.scratch());
+      exchange.park(client);
     }
     return parks;
   }
@@ -83,7 +83,7 @@ public final class AnswerRoom {
       recipient.beginDownload(bytes);
     } else if (recipient.isFirst()
         && ParkedAnswer.hasRoom(recipient.client(), exchange.scratch())) {
-      exchange.connection().park(recipient.client(), exchange.scratch());
+      exchange.park(recipient.client());
     } else {
       throw MemoryAccount.spent();
     }

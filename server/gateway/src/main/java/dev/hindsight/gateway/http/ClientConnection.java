@@ -73,6 +73,7 @@ final class ClientConnection extends ChannelDuplexHandler {
   private final ArrayDeque<Object> pipelined = new ArrayDeque<>();
   private long pipelinedBytes;
   private int pipelinedRequests;
+  private long lastPipelinedNanos;
   private boolean holdsTooMuch;
   private @Nullable Exchange current;
 
@@ -91,7 +92,9 @@ final class ClientConnection extends ChannelDuplexHandler {
   private @Nullable Future<?> watch;
   private @Nullable ParkedAnswer parked;
   private int quietMinutes;
-  private long unacceptedNanos;
+
+  /** For how long the next request may have waited before the connection could take it. */
+  private long untakenNanos;
 
   ClientConnection(
       Channel channel,
@@ -104,7 +107,7 @@ final class ClientConnection extends ChannelDuplexHandler {
     this.flushes = flushes;
     this.refusals = refusals;
     this.lag = lag;
-    unacceptedNanos = listenerLag.nanos(Time.nanos());
+    untakenNanos = listenerLag.nanos(Time.nanos());
     this.channel = channel;
     timer = new ConnectionTimer(channel.eventLoop());
     this.memory = memory;
@@ -135,16 +138,36 @@ final class ClientConnection extends ChannelDuplexHandler {
   public void channelRead(ChannelHandlerContext context, Object message) {
     quietMinutes = 0;
     holdsTooMuch |= !memory.decoded(message);
+    retireIfAnswered();
     if (pipelined.isEmpty() && canTake()) {
       take(message);
     } else if (pipelinedRequests >= MAX_PIPELINED_REQUESTS) {
       ReferenceCountUtil.release(message);
       channel.close();
     } else {
-      pipelinedRequests += message instanceof RequestHead ? 1 : 0;
+      if (message instanceof RequestHead) {
+        pipelinedRequests++;
+        lastPipelinedNanos = Time.nanos();
+      }
       pipelined.add(message);
       pipelinedBytes += ConnectionMemory.bytesOf(message);
       adjustReading();
+    }
+  }
+
+  /**
+   * Lets the next request in once the client has the current one's answer. That one's handler may
+   * wait for seconds for its turn to return.
+   */
+  private void retireIfAnswered() {
+    Exchange exchange = current;
+    if (exchange != null
+        && !handled
+        && !closing
+        && exchange.response().hasEnded()
+        && !exchange.response().awaitsFlush()) {
+      exchange.leaveConnection();
+      retire(exchange);
     }
   }
 
@@ -164,7 +187,7 @@ final class ClientConnection extends ChannelDuplexHandler {
       return false;
     }
     long now = Time.nanos();
-    long ageNanos = Math.max(unacceptedNanos, lag.nanos(now));
+    long ageNanos = Math.max(untakenNanos, lag.nanos(now));
     RecentRefusals.Precedent known = refusals.of(request, body, peer(), now);
     if (known == null
         || !known.door().refusesAgain(known.refusal(), now - answeredNanos, ageNanos, now)) {
@@ -172,7 +195,7 @@ final class ClientConnection extends ChannelDuplexHandler {
     }
     known.count().run();
     quietMinutes = 0;
-    unacceptedNanos = 0;
+    untakenNanos = 0;
     var _ = memory.decoded(request);
     long holdNanos = known.door().refused(ignoresRetryAfter(now), ageNanos, now);
     if (holdNanos > 0) {
@@ -213,8 +236,8 @@ final class ClientConnection extends ChannelDuplexHandler {
 
   private void take(Object message) {
     if (message instanceof RequestHead request && !closing) {
-      current = new Exchange(this, request, Math.max(unacceptedNanos, lag.nanos(Time.nanos())));
-      unacceptedNanos = 0;
+      current = new Exchange(this, request, Math.max(untakenNanos, lag.nanos(Time.nanos())));
+      untakenNanos = 0;
       started = false;
       handled = false;
     }
@@ -265,7 +288,6 @@ final class ClientConnection extends ChannelDuplexHandler {
   }
 
   private Exchange handle(Exchange exchange) {
-
     try {
       exchange.checkWellFormed();
       exchange.holdHead();
@@ -276,7 +298,7 @@ final class ClientConnection extends ChannelDuplexHandler {
       exchange.release();
       if (exchange.response().awaitsFlush()) {
         flushes.add(this);
-      } else {
+      } else if (current == exchange && !handled) {
         retire(exchange);
       }
     }
@@ -365,7 +387,11 @@ final class ClientConnection extends ChannelDuplexHandler {
   private void takePipelined() {
     while (!pipelined.isEmpty() && canTake()) {
       pipelinedBytes -= ConnectionMemory.bytesOf(pipelined.element());
-      pipelinedRequests -= pipelined.element() instanceof RequestHead ? 1 : 0;
+      if (pipelined.element() instanceof RequestHead) {
+        pipelinedRequests--;
+        // It came no later than the last of them.
+        untakenNanos = Time.nanos() - lastPipelinedNanos;
+      }
       take(pipelined.remove());
     }
     proceed();

@@ -66,6 +66,7 @@ public final class Exchange {
   private @Nullable HindsightException interruption;
   private @Nullable CompletableFuture<?> awaited;
   private @Nullable Deadline deadline;
+  private boolean hasLeftConnection;
 
   private @Nullable ErrorCode outcome;
   private @Nullable HindsightException failed;
@@ -363,6 +364,9 @@ public final class Exchange {
 
   /** Many clients give up at the deadline, so a refusal must come before it. */
   private void reviewAfter(int parts, long millis) {
+    if (hasLeftConnection) {
+      return;
+    }
     connection.timer.set(
         arrivalNanos + TimeUnit.MILLISECONDS.toNanos(millis) / REVIEW_PARTS * parts,
         () -> {
@@ -421,7 +425,9 @@ public final class Exchange {
 
   /** Gives up the answer and the deadline of a read that waits for its answer to change. */
   public void rest() {
-    connection.timer.clear();
+    if (!hasLeftConnection) {
+      connection.timer.clear();
+    }
     deadline = null;
     refusedBy = null;
     review = () -> null;
@@ -532,15 +538,31 @@ public final class Exchange {
     return failed;
   }
 
-  void release() {
+  /** Sends the rest of its answer by way of the disk. */
+  void park(Object client) {
+    if (!hasLeftConnection) {
+      connection.park(client, scratch);
+    }
+  }
+
+  /** Hands the connection on to the next request. Doing so again does nothing. */
+  void leaveConnection() {
+    if (hasLeftConnection) {
+      return;
+    }
+    hasLeftConnection = true;
     setPrecedent();
     connection.timer.clear();
     if (connection.isClosing()) {
       connection.timer.disarmIfClear();
     }
+    connection.endParking();
+  }
+
+  void release() {
     response.release();
     answerRoom.free();
-    connection.endParking();
+    leaveConnection();
     memory.close();
     text.makeWay();
     body.discard();

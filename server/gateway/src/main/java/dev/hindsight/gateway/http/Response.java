@@ -219,6 +219,10 @@ public final class Response {
         succeeding.run();
         Fiber.await(awaited);
       }
+      if (state == State.ENDED) {
+        // An interruption has answered it meanwhile.
+        return;
+      }
       prepare();
       last = whole(status, bytes, length);
     }
