@@ -37,7 +37,7 @@ public final class FragmentRequests {
    * @param quietEntries a pattern with more matches ends the page, and is announced before it is
    *     read
    * @param footprint whether to report what the fragment read
-   * @param computedMuch whether the query is no longer a light one. It needs cluster level 3
+   * @param computedMuch whether the query is no longer a light one. It needs cluster level 4
    * @param longClient 0, unless the query has computed for long. Its work then gives way, and takes
    *     turns by this number of its client
    */

@@ -113,7 +113,7 @@ final class RemoteFragment {
               run.query().deadline().remainingMillis(),
               run.nowMillis(),
               footprint != null,
-              inColumns && Fiber.hasComputedMuch(),
+              catalog.level() >= Release.FOURTH_LEVEL && Fiber.hasComputedMuch(),
               Fiber.isLong() ? Fiber.clientNumber() : 0),
           fragment,
           form(inColumns),
