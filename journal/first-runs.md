@@ -1,6 +1,6 @@
 # A burst of a shape that has never run
 
-**Decision.** While no run of a shape has ended, its queries on one loop are judged at the age of 0.6 s by what the furthest of them has shown. If that one has computed for 30 ms, each is taken to need a second, like any heavy query of unknown length.
+**Decision.** While no run of a shape has ended, its queries on one loop are judged at the age of 0.6 s ([now 0.4 s](one-verdict.md)) by what the furthest of them has shown. If that one has computed for 30 ms, each is taken to need a second, like any heavy query of unknown length.
 
 ## The problem
 

@@ -2,6 +2,8 @@
 
 **Decision.** On a starved loop, a query whose shape has been slow is judged at the age of 0.4 s by the speed that it has had. A slow shape is also judged as soon as it is parsed, and before it waits for a view's fill.
 
+[One verdict](one-verdict.md) has since widened this check, and added seats to it.
+
 ## The problem
 
 `FeatureFaultsTest` failed twice on a slow host, each time with one panel that got 429 after 9 s. The second run refused 1,241 of 8,000 queries, so I used that count to set how hard a reproduction should be. Two runs of the test's command at once on seven cores refuse about as many. Two on six cores, or three on eight, refuse twice as many.

@@ -47,6 +47,12 @@ public final class ClientShare {
     rationOfSlow.ended(queuedNanos, now);
   }
 
+  /** For how long the next of its overdue fibers has stood in the queue. */
+  long overdueWaitNanos(long now) {
+    ScheduledFiber next = ready.get(RunQueue.OVERDUE).peek();
+    return next == null ? 0 : now - next.readyNanos;
+  }
+
   public CpuAccount account() {
     return account;
   }

@@ -20,6 +20,9 @@ public record Pace(long startNanos, long allowedNanos, long patienceNanos, long 
   /** The pace of a fiber that has no deadline. */
   static final Pace NONE = new Pace(0, 0, 0, 0);
 
+  /** A fiber of this age will no longer be refused. */
+  public static final long SETTLED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   private static final long MOST_MODEST_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MOST_GUESSED_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -53,6 +56,11 @@ public record Pace(long startNanos, long allowedNanos, long patienceNanos, long 
     long ageNanos = now - startNanos;
     return (isModest(doneNanos) && ageNanos > patienceNanos / 16)
         || isBehind(doneNanos, ageNanos - allowedNanos / 16);
+  }
+
+  /** Whether it will no longer be refused, and has not had its promised work. */
+  boolean isOwed(long doneNanos, long now) {
+    return hasDeadline() && now - startNanos > SETTLED_NANOS && doneNanos < promisedNanos;
   }
 
   /** Whether half of its time is over, so that a late fiber may not end in the rest. */

@@ -40,7 +40,9 @@ import java.util.stream.Stream;
  *
  * <p>On a starved loop the lower levels get next to nothing, and a request that was let in must
  * still end in time. So a fiber that is behind its {@link Pace} leaves them for a line that has as
- * much time as the first level, and in which a share's earliest deadline goes first.
+ * much time as the first level, and in which a share's earliest deadline goes first. While the loop
+ * is short of its core, that line has twice as much, and takes every slow fiber that will no longer
+ * be refused. So it is the newcomers that wait, and those can still be refused.
  *
  * <p>Only the loop's thread may call, unless a method says otherwise.
  */
@@ -239,8 +241,12 @@ public final class RunQueue {
    * little of it shows in the client's queue here.
    */
   public boolean isStarvedFor(CpuAccount client, long now) {
-    return isShortOfCore(now)
-        && (client.lateWork.anyAtWork(now) || common.account.lateWork.anyAtWork(now));
+    return isStarvedByOwnWork(client, now) || isStarvedByOwnWork(common.account, now);
+  }
+
+  /** Whether that is so for the client's own work. */
+  public boolean isStarvedByOwnWork(CpuAccount client, long now) {
+    return isShortOfCore(now) && client.lateWork.anyAtWork(now);
   }
 
   /**
@@ -281,6 +287,11 @@ public final class RunQueue {
    */
   public double safeLongShare(long now) {
     return isShortOfCore(now) ? coreShare / 4 : longShare(now);
+  }
+
+  /** The part of a core that a starved loop has for the requests that it will no longer refuse. */
+  public double owedShare() {
+    return coreShare / 2;
   }
 
   private double coreShare(long now) {
@@ -383,7 +394,7 @@ public final class RunQueue {
     listeningNanos -= nanos;
     virtualNanos[line] =
         Math.max(virtualNanos[line], virtualNow)
-            + (Math.min(nanos, TURN_NANOS) << (line == OVERDUE ? 0 : line));
+            + weighted(Math.min(nanos, TURN_NANOS), line, untilNanos);
     // For fibers that have run out of turn, the other levels are owed one turn at most.
     virtualNow = Math.max(virtualNow, virtualNanos[0] - TURN_NANOS);
     if (level < SLOW) {
@@ -398,6 +409,13 @@ public final class RunQueue {
     if (untilNanos - windowNanos > WINDOW_NANOS) {
       endWindow(untilNanos);
     }
+  }
+
+  private long weighted(long nanos, int line, long now) {
+    if (line != OVERDUE) {
+      return nanos << line;
+    }
+    return isShortOfCore(now) ? nanos / 2 : nanos;
   }
 
   private void endWindow(long now) {

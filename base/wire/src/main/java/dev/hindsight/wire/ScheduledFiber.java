@@ -91,7 +91,10 @@ abstract class ScheduledFiber extends Continuation {
   /** Keeps the counts of late fibers that ration its client. */
   private void countIfLate(RunQueue queue, long now) {
     boolean slow = earnedLevel() >= RunQueue.SLOW;
-    boolean hasQueued = queuedNanos > LoopBacklog.TELLING_WAIT_NANOS;
+    // An overdue fiber takes no step until those before it have ended, so they speak for it.
+    boolean hasQueued =
+        Math.max(queuedNanos, slow ? share.overdueWaitNanos(now) : 0)
+            > LoopBacklog.TELLING_WAIT_NANOS;
     // One whose work is done elsewhere queues there, where this loop cannot see it.
     boolean late =
         (hasQueued || (slow && elsewhereNanos > 0))
@@ -123,7 +126,10 @@ abstract class ScheduledFiber extends Continuation {
   }
 
   boolean isOverdue(long now) {
-    return level() >= RunQueue.SLOW && pace.isOverdue(usedNanos + elsewhereNanos, now);
+    long doneNanos = usedNanos + elsewhereNanos;
+    return level() >= RunQueue.SLOW
+        && (pace.isOverdue(doneNanos, now)
+            || (pace.isOwed(doneNanos, now) && RunQueue.of(loop).isShortOfCore(now)));
   }
 
   boolean isMostlyComputation() {

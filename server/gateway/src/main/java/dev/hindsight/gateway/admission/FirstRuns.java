@@ -1,11 +1,10 @@
 package dev.hindsight.gateway.admission;
 
 import static dev.hindsight.gateway.admission.Thresholds.FAR_FROM_QUICK_NANOS;
-import static dev.hindsight.gateway.admission.Thresholds.FIRST_RUNS_CHECK_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.GUESSED_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.HEAVY_QUERIES;
-import static dev.hindsight.gateway.admission.Thresholds.LATEST_FIRST_RUNS_CHECK_NANOS;
 import static dev.hindsight.gateway.admission.Thresholds.TELLING_REQUESTS;
+import static dev.hindsight.gateway.admission.Thresholds.VERDICT_NANOS;
 
 import dev.hindsight.core.Time;
 import dev.hindsight.wire.Fiber;
@@ -52,7 +51,7 @@ final class FirstRuns {
       all.add(this);
       timer =
           resources.loop.schedule(
-              this::judge, FIRST_RUNS_CHECK_NANOS - job.ageNanos(), TimeUnit.NANOSECONDS);
+              this::judge, VERDICT_NANOS - job.ageNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** One that waits for an equal query, or for a view's fill, needs next to no work. */
@@ -64,7 +63,6 @@ final class FirstRuns {
       // On a starved loop, cold code looks the same, and a refusal might not be prompt.
       if (job.isLightQuery()
           && job.isRefusable()
-          && job.ageNanos() < LATEST_FIRST_RUNS_CHECK_NANOS
           && wantsTheLoop()
           && !RunQueue.of(resources.loop).isShortOfCore(Time.nanos())
           && !job.admission.costs.hasEnded(shape)

@@ -55,7 +55,7 @@ public abstract class Job implements Congestion, AutoCloseable {
       Admission admission, EventExecutor loop, Object key, Supplier<String> name, double cores) {
     this.admission = admission;
     resources = admission.on(loop);
-    clientQueues = resources.seat(key, name);
+    clientQueues = resources.queuesOf(key, name);
     client().limitTo(cores);
     door = new Door(admission, resources, clientQueues);
     slowCheck = new SlowCheck(this, resources, clientQueues);

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.admission;
 import static dev.hindsight.gateway.admission.Thresholds.COMMITS;
 import static dev.hindsight.gateway.admission.Thresholds.HEAVY_QUERIES;
 import static dev.hindsight.gateway.admission.Thresholds.LAG_SHARE;
+import static dev.hindsight.gateway.admission.Thresholds.SEATS;
 import static dev.hindsight.gateway.admission.Thresholds.STORE_QUERIES;
 import static dev.hindsight.gateway.admission.Thresholds.WAIT_SHARE;
 
@@ -39,6 +40,7 @@ final class LoopResources {
   final LeastTrip ledgerTrip = new LeastTrip(Time.nanos());
   final FirstRuns firstRuns = new FirstRuns(this);
   final Permits heavy;
+  final Permits seats;
   final Permits commits;
 
   /** Requests in hand by kind: those that run, and then those that wait. */
@@ -49,7 +51,7 @@ final class LoopResources {
   private final Clock clock;
   private final Map<String, Permits> stores = new HashMap<>();
   private final LinkedHashMap<Object, ProxyQueue> proxies = new LinkedHashMap<>();
-  private final LinkedHashMap<Object, ClientQueues> seats = new LinkedHashMap<>(16, 0.75f, true);
+  private final LinkedHashMap<Object, ClientQueues> queues = new LinkedHashMap<>(16, 0.75f, true);
 
   private int inHand;
 
@@ -61,16 +63,17 @@ final class LoopResources {
     this.clients = clients;
     clock = LoopClock.of(loop);
     heavy = new Permits("heavy queries", HEAVY_QUERIES, clock);
+    seats = new Permits("slow requests", SEATS, clock);
     commits = new Permits("writes", COMMITS, clock);
   }
 
-  ClientQueues seat(Object key, Supplier<String> name) {
-    ClientQueues clientQueues = seats.get(key);
+  ClientQueues queuesOf(Object key, Supplier<String> name) {
+    ClientQueues clientQueues = queues.get(key);
     if (clientQueues == null) {
       clientQueues = new ClientQueues(clients.of(key, name.get()));
-      seats.put(key, clientQueues);
-      if (seats.size() > MOST_CLIENTS) {
-        seats.pollFirstEntry();
+      queues.put(key, clientQueues);
+      if (queues.size() > MOST_CLIENTS) {
+        queues.pollFirstEntry();
       }
     }
     return clientQueues;
@@ -105,9 +108,15 @@ final class LoopResources {
     return queue.sheds(startNanos, isWrite, now) && inHand > 0;
   }
 
-  /** Refuses a query that is not light, if slow work is late on a starved machine. */
+  /**
+   * Refuses a query that is not light, if slow work is late on a starved machine. Where requests
+   * come one at a time, only its client's own work counts: refusing it would end no queue.
+   */
   void judgeStarved(Client client, long now) {
-    if (RunQueue.of(loop).isStarvedFor(client, now)) {
+    RunQueue queue = RunQueue.of(loop);
+    if (getsOneAtATime(now)
+        ? queue.isStarvedByOwnWork(client, now)
+        : queue.isStarvedFor(client, now)) {
       throw slow.refusal;
     }
   }
@@ -151,6 +160,10 @@ final class LoopResources {
     return inHand == 1;
   }
 
+  private boolean getsOneAtATime(long now) {
+    return hasOneInHand() && now - overlapNanos >= SECOND;
+  }
+
   /**
    * The part of a core that a heavy newcomer may count on. A lone one has it all, but a starved
    * loop bets on that only if requests have lately come one at a time, or to learn what a shape
@@ -162,7 +175,7 @@ final class LoopResources {
     if (!hasOneInHand()) {
       return queue.safeLongShare(now);
     }
-    return isKnown && queue.isShortOfCore(now) && now - overlapNanos < SECOND
+    return isKnown && queue.isShortOfCore(now) && !getsOneAtATime(now)
         ? 2 * queue.safeLongShare(now)
         : 1;
   }

@@ -248,6 +248,14 @@ public final class Permits {
     screen(client, leftNanos, clock.nanos());
   }
 
+  /** Refuses work that is known in time, unless it need not wait or would end soon enough. */
+  synchronized void screen(Object client, long workNanos, double speed, long leftNanos) {
+    Line line = lines.get(client);
+    if (!isFreeFor(line)) {
+      judge(line, workNanos, 1 / speed, leftNanos, clock.nanos());
+    }
+  }
+
   private void screen(Object client, long leftNanos, long now) {
     Line line = lines.get(client);
     if (isFreeFor(line)) {

@@ -73,6 +73,10 @@ final class ShapeCosts {
     return cost != null && (cost.heavyNanos > 0 || now - cost.slowRunUntilNanos < 0);
   }
 
+  boolean isKnownQuick(String shape, long now) {
+    return costs.containsKey(shape) && !hasSlowMean(shape) && !hasBeenSlow(shape, now);
+  }
+
   boolean hasEnded(String shape) {
     return costs.getOrDefault(shape, UNKNOWN).hasEnded;
   }

@@ -31,6 +31,7 @@ final class SlowCheck implements AutoCloseable {
       return;
     }
     judged = true;
+    checkProgressSoon();
     ClientShare share = job.share();
     if (share == null || !job.isRefusable()) {
       return;
@@ -47,7 +48,6 @@ final class SlowCheck implements AutoCloseable {
     } catch (Refusal refusal) {
       throw job.admission.snapshots().explain(refusal);
     }
-    checkProgressSoon();
   }
 
   void judgeIfStarved() {
@@ -66,7 +66,9 @@ final class SlowCheck implements AutoCloseable {
       if (job.admission.costs.hasSlowMean(itsShape)) {
         judge();
       }
-      checkProgressSoon();
+      if (!job.admission.costs.isKnownQuick(itsShape, Time.nanos())) {
+        checkProgressSoon();
+      }
     }
   }
 
@@ -80,7 +82,8 @@ final class SlowCheck implements AutoCloseable {
   private void checkProgressSoon() {
     if (progressCheck == null
         && job.isLightQuery()
-        && job.admission.costs.hasBeenSlow(shape, Time.nanos())) {
+        && (runQueue().wasLatelyShortOfCore()
+            || job.admission.costs.hasBeenSlow(shape, Time.nanos()))) {
       progressCheck = new ProgressCheck(job, resources, shape);
     }
   }
@@ -106,7 +109,7 @@ final class SlowCheck implements AutoCloseable {
   @Override
   public void close() {
     if (progressCheck != null) {
-      progressCheck.cancel();
+      progressCheck.close();
     }
     if (firstRun != null) {
       firstRun.close();

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.admission;
 import static dev.hindsight.gateway.admission.Permits.NO_LEASE;
 
 import dev.hindsight.gateway.admission.Permits.Capacity;
+import dev.hindsight.wire.Pace;
 import dev.hindsight.wire.RunQueue;
 import java.util.concurrent.TimeUnit;
 
@@ -21,7 +22,10 @@ public final class Thresholds {
    * cheap. It counts from the request's arrival, over every gateway and replica that it meets. The
    * rest of the second that clients are promised is for the way there and back.
    */
-  public static final long REFUSABLE_NANOS = 750 * MILLI;
+  public static final long REFUSABLE_NANOS = 550 * MILLI;
+
+  /** At this age, a query whose cost is in doubt is judged for the last time. */
+  static final long VERDICT_NANOS = Pace.SETTLED_NANOS;
 
   /** A younger request's refusal may wait to be sent with others, at the end of the loop's turn. */
   public static final long BATCHED_REFUSAL_NANOS = 20 * MILLI;
@@ -152,13 +156,7 @@ public final class Thresholds {
   /** Soon after this a query leaves the light levels, and may not run again while refusable. */
   static final long NEARLY_SLOW_NANOS = 7 * MILLI;
 
-  /** At this age a slow query on a starved loop is judged by the speed that it has had. */
-  static final long PROGRESS_CHECK_NANOS = 400 * MILLI;
-
-  /** A loop that gets to the check later than this is too slow to deliver a quick refusal. */
-  static final long LATEST_PROGRESS_CHECK_NANOS = 550 * MILLI;
-
-  /** It is judged so only if its client has been refused within this time. */
+  /** A query is judged by its own speed only if its client has been refused within this time. */
   static final long LATELY_REFUSED_NANOS = 30 * SECOND;
 
   /** The share of its timeout in which it must then end. The rest is slack for a slowdown. */
@@ -166,11 +164,6 @@ public final class Thresholds {
 
   /** One that has only waited so far is taken to have done this much. */
   static final long LEAST_PROGRESS_NANOS = 2 * MILLI;
-
-  /** At this age, but no later, a query of a new shape is judged by that shape's other runs. */
-  static final long FIRST_RUNS_CHECK_NANOS = 600 * MILLI;
-
-  static final long LATEST_FIRST_RUNS_CHECK_NANOS = 700 * MILLI;
 
   /** What a heavy query is taken to need if nothing says more. */
   static final long GUESSED_NANOS = SECOND;
@@ -219,6 +212,12 @@ public final class Thresholds {
    * spare ones keep a client from waiting for another's.
    */
   static final Capacity HEAVY_QUERIES = Capacity.fixed(3, 5, 32, NO_LEASE, 0.75);
+
+  /**
+   * For each starved loop: the queries that it has kept at their verdict. Nobody waits for one of
+   * these. A newcomer is refused if its work and theirs would not end in time.
+   */
+  static final Capacity SEATS = Capacity.fixed(1, 0, Integer.MAX_VALUE, NO_LEASE, PROGRESS_SHARE);
 
   /** For each loop and store. */
   static final Capacity STORE_QUERIES = new Capacity(8, 96, 96, 0, 1024, 5 * SECOND, WAIT_SHARE);

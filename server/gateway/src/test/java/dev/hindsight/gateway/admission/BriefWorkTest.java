@@ -399,7 +399,7 @@ class BriefWorkTest extends Simulation {
     for (int i = 0; i < 20_000; i++) {
       last = spacing.holdNanos(true, now);
     }
-    assertEquals(750, last / MILLI);
+    assertEquals(550, last / MILLI);
   }
 
   /** A busy loop serves with 45% of its time, and refuses twenty for each that it serves. */

@@ -42,7 +42,7 @@ class ClientQueuesTest {
   void aFastWriterIsNotRefusedForItsQueries() {
     Supplier<Boolean> queued =
         () -> {
-          Fiber.join(admission.on(loops.next()).seat("a", () -> "a").queries());
+          Fiber.join(admission.on(loops.next()).queuesOf("a", () -> "a").queries());
           return Fiber.await(Fiber.soon(new CompletableFuture<Boolean>()));
         };
     Runnable traffic =
