@@ -228,7 +228,7 @@
           <execution>
             <id>side-by-side</id>
             <configuration>
-              <excludedGroups>real-time</excludedGroups>
+              <excludedGroups>real-time,real-time-alone</excludedGroups>
               <forkCount>${forks}</forkCount>
               <!-- By the weights that ./check writes to .surefire-order. -->
               <runOrder>balanced</runOrder>
@@ -240,6 +240,13 @@
             <configuration>
               <groups>real-time</groups>
               <forkCount>0.25C</forkCount>
+            </configuration>
+          </execution>
+          <execution>
+            <id>real-time-alone</id>
+            <configuration>
+              <groups>real-time-alone</groups>
+              <forkCount>1</forkCount>
             </configuration>
           </execution>
         </executions>

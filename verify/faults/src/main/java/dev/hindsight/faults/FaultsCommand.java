@@ -61,19 +61,6 @@ public final class FaultsCommand implements Callable<Integer> {
   private static final Set<Feature> NEED_OWN_CLUSTER =
       EnumSet.range(Feature.STREAMS, Feature.UPGRADE);
 
-  private static final Set<Feature> NOT_IN_ALL =
-      Set.of(
-          Feature.JOINS,
-          Feature.PATHS,
-          Feature.TABLES,
-          Feature.NAMED,
-          Feature.REASONING,
-          Feature.SOURCES,
-          Feature.WARMUP,
-          Feature.ROUNDS,
-          Feature.MOVES,
-          Feature.REUSE);
-
   @Option(names = "--seed", description = "Chooses the faults and the requests.")
   private long seed = 1;
 
@@ -291,10 +278,7 @@ public final class FaultsCommand implements Callable<Integer> {
       List<Feature> named =
           EnumSet.complementOf(EnumSet.of(Feature.UPGRADE)).stream()
               .filter(
-                  feature ->
-                      name.equals("all")
-                          ? !NOT_IN_ALL.contains(feature)
-                          : name.equals(feature.label()))
+                  feature -> name.equals("all") ? feature.isInAll() : name.equals(feature.label()))
               .toList();
       require(!named.isEmpty(), "there is no feature '" + name + "'; see --help");
       chosen.addAll(named);
