@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every cut or damaged archive is refused, or loads whole. */
 class DamagedArchivesTest {
@@ -252,6 +253,13 @@ class DamagedArchivesTest {
       byte[] file = Arrays.copyOf(member, members * member.length);
       assertThrows(HindsightException.class, () -> Reading.of(file, FILE));
     }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norAreTheyIfTheyEndWithABlock() throws IOException {
+    byte[] file = Arrays.copyOf(packed("gz", triples("a", 5)), 512);
+    assertThrows(HindsightException.class, () -> Reading.of(file, FILE));
   }
 
   /** Its bytes are those of one member that a tape has padded, so it cannot be refused. */

@@ -27,7 +27,7 @@ class RandomPathsTest extends OnSmallShard {
   private static final int OTHER = 4;
   private static final int COUNT = 5;
   private static final int SLOTS = COUNT + 2;
-  private static final int GRAPHS = 30;
+  private static final int GRAPHS = 60;
 
   @Test
   void eachRowGetsEachOfItsEndsOnce() {

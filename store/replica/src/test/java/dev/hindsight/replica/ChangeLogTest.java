@@ -35,6 +35,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeLogTest {
   private static final long MIB = 1L << 20;
@@ -79,6 +80,13 @@ class ChangeLogTest {
   void aFullDiskTakesNothingOfTheirTenth() {
     free = 0;
     assertEquals(100 * GIB, new ChangeBudget(disk, used).allowance(9 * GIB));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void changesOfMoreThanATenthOutlastAFillingDisk() {
+    free = 100 * GIB;
+    assertTrue(new ChangeBudget(disk, used).allowance(250 * GIB) >= 250 * GIB);
   }
 
   @Test

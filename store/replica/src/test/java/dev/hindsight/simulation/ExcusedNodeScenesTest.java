@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts without some of a store's keepers, and what their return does. */
 class ExcusedNodeScenesTest extends Scene {
@@ -41,6 +42,14 @@ class ExcusedNodeScenesTest extends Scene {
     start("b");
     assertServes();
     assertEquals(0, catalog().timeline().name());
+  }
+
+  @Test
+  @ExpectedToFail("Nothing tells a keeper on an old disk from one that had not been sent the write")
+  void norIsOneWhoseDiskWasPutBack() {
+    startBesideAnOldDisk(GATEWAY);
+
+    assertFalse(answers(GATEWAY, 0, "a"));
   }
 
   private Position startBesideAnOldDisk(String gateway) {

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Starts below the quorum, and the meeting of their branches. */
 class ForcedStartScenesTest extends Scene {
@@ -484,6 +485,19 @@ class ForcedStartScenesTest extends Scene {
     await(() -> !serves());
 
     assertWaitsFor("an operator");
+  }
+
+  @Test
+  @ExpectedToFail("No node that runs knows that a forced start has been made")
+  void untilThenItDoesNotAnswerWithoutTheOthersWrites() {
+    long forced = fork();
+
+    assertEquals(
+        forced,
+        cluster
+            .await(cluster.clients.snapshot(GATEWAY))
+            .map(seen -> seen.timeline().name())
+            .orElse(forced));
   }
 
   /** Until they meet, no node that runs knows that a forced start has been made. */

@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Changes of the keepers and of the stores, with a loss of the ledger at the worst moment. */
 class HandoverScenesTest extends Scene {
@@ -58,6 +60,34 @@ class HandoverScenesTest extends Scene {
     starve("");
 
     assertWaitsFor("store A to be heard");
+  }
+
+  @Test
+  @ExpectedToFail("Every node that runs is just as it was before the move")
+  void aColdStartWaitsForAnHeirThatTheBestLogKnowsForAnotherShard() {
+    begin("a,p");
+    Map<String, SimulatedRaft.Disk> ledger = cluster.copyOfLedger();
+    SimulatedNode.Disk old = cluster.copyOf("a");
+    follow(0, "p");
+    amend(new AddVoter(0, "p"), new DropNode(0, "a"));
+    awaitStanding("a", LogState.RETIRED);
+    write("A");
+    Map<String, SimulatedRaft.Disk> latest = cluster.copyOfLedger();
+    kill("p");
+    cluster.putBack("a", old);
+    putBack(ledger);
+    // The era is not let begin, or the checks after the scene would fail too.
+    AtomicBoolean founds = new AtomicBoolean();
+    simulator.lose =
+        message -> {
+          founds.compareAndSet(false, message.body() == LedgerRequest.FOUND);
+          return message.body() == LedgerRequest.FOUND;
+        };
+    simulator.runUntil(founds::get, 30_000);
+    start("p");
+    putBack(latest);
+
+    assertFalse(founds.get());
   }
 
   @Test

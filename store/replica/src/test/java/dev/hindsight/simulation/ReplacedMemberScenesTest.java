@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Members are started anew on other machines, while their old processes are only cut off. */
 class ReplacedMemberScenesTest extends Scene {
@@ -126,6 +127,19 @@ class ReplacedMemberScenesTest extends Scene {
     kill("abc");
     simulator.mendNetwork();
     simulator.run(5_000);
+
+    assertFalse(takesASnapshot());
+  }
+
+  @Test
+  @ExpectedToFail("The old members reach most stores, as if only the others were down")
+  void norOneThatWasForcedToStartOnTheOtherStores() {
+    begin("a b c");
+    cutOff("123Gbc");
+    cluster.replaceMembers(cluster.emptyLedger(), List.of(GATEWAY, "b", "c"));
+    assertEquals("", force("BC", ""));
+    assertServes();
+    write(OPERATOR, "A");
 
     assertFalse(takesASnapshot());
   }

@@ -10,10 +10,13 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
+import dev.hindsight.ledger.KeyDates;
 import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.Writes;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExpiredKeysTest {
   static Outcome write(LedgerState state, int key) {
@@ -51,5 +54,15 @@ class ExpiredKeysTest {
   @Test
   void besideMembersOfTheFirstLevelItIsForgottenAsTheyForgetIt() {
     assertNull(afterManyWrites(Release.FIRST_LEVEL).recall("key-0"));
+  }
+
+  @Test
+  @ExpectedToFail("Bounded memory cannot tell every key that was ever used from a new one")
+  void noKeyIsEverForgotten() {
+    ExpiredKeys keys = new ExpiredKeys();
+    keys.add(0, KeyDates.NONE);
+    new SplittableRandom(1).longs(ExpiredKeys.MOST).forEach(hash -> keys.add(hash, KeyDates.NONE));
+
+    assertTrue(keys.contains(0));
   }
 }

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What one store alone has kept, when the ledger is lost and that store is waived. It comes back
@@ -463,6 +464,12 @@ class LoneWitnessTest {
   void aWriteThatOnlyAnotherStoreKeptIsSetAsideIfThatIsWaived() throws Exception {
     assertEquals(List.of("1", "3"), rowsAfterWaivingTheOnlyKeeperOfAWrite());
     assertOnDisk("a", 2);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void sinceAQuerySawThatWriteItComesBackWithTheWaivedStore() throws Exception {
+    assertEquals(List.of("1", "2", "3"), rowsAfterWaivingTheOnlyKeeperOfAWrite());
   }
 
   private List<String> rowsAfterWaivingTheOnlyKeeperOfAWrite() throws Exception {

@@ -20,6 +20,7 @@ import org.apache.jena.riot.system.ErrorHandlerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PatchesTest extends OnSmallCluster {
   private static final String TYPE = "application/rdf-patch";
@@ -295,6 +296,13 @@ class PatchesTest extends OnSmallCluster {
   void aLetterAfterANumberCountsOn() throws IOException {
     loadArchive("7-b.rdfp", dose(3, false), "7-a.rdfp", dose(2, false)).ok();
     assertEquals(List.of("s,p,3,store:a"), client.quads());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aPatchThatIsCutAtALinesEndIsRefused() {
+    String whole = "D <urn:s> <urn:p> \"0\" .\nA <urn:s> <urn:p> \"1\" .\n";
+    assertEquals("400 BAD_DATA", sendFiles(whole.substring(0, whole.indexOf('A'))).problem());
   }
 
   /** With no {@code TX}, such a cut leaves a sound, shorter patch. */

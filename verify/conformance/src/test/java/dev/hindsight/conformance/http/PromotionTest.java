@@ -2,6 +2,7 @@ package dev.hindsight.conformance.http;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A promotion leaves one cluster that takes writes, and that one has them all. */
 class PromotionTest extends OnTwoClusters {
@@ -212,6 +214,22 @@ class PromotionTest extends OnTwoClusters {
     first.stopGateways();
     assertEquals(0, run(other, "promote", "--leave-primary"));
     assertFalse(other.get("/standby").json().get("standby").asBoolean());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norDoesOneThatReturnsAfterThePromotion() throws Exception {
+    attach();
+    assertEquals(0, promoteAlone());
+    write(other, 1).ok();
+    try (MockServer earlier = Proxies.ofEarlierRelease(primary)) {
+      run(other, "promote", "--primary", earlier.address());
+    }
+    assertEquals("409 STANDBY", write(primary, 2).problem());
+    assertNotEquals(
+        200,
+        primary.query("ASK { ?s ?p ?o }").status(),
+        "the old primary answers without the new one's write");
   }
 
   @Test

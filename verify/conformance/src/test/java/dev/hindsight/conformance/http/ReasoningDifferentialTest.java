@@ -90,18 +90,18 @@ class ReasoningDifferentialTest {
       limited = gateway.token(root.issue("{\"name\": \"reader\", \"read\": [\"a\"]}"));
       plain = second.gateway();
       LedgerClient ledger = cluster.ledger();
-      for (int world = 0; world < Integer.getInteger("worlds", 2); world++) {
-        schemaGraphs = world % 2 == 1 ? List.of("urn:schema:b") : List.of();
+      for (int world = 0; world < Integer.getInteger("worlds", 3); world++) {
+        schemaGraphs = world % 3 == 1 ? List.of("urn:schema:b") : List.of();
         ledger.amend(SchemaGraphs.asSetting(schemaGraphs.stream().map(Term::iri).toList())).join();
         fill();
         root.awaitCopy("ASK { ?s ?p ?o }");
         List<String> queries = Stream.generate(draw::query).limit(30).toList();
-        for (int round = 0; round < 2; round++) {
+        for (int round = 0; round < 3; round++) {
           WAYS.forEach(way -> compare(way, queries));
         }
       }
       assertTrue(servers.containsAll(List.of("copy", "stores", "cache")), servers.toString());
-      assertTrue(filledAnswers > 100, "only " + filledAnswers + " answers had rows");
+      assertTrue(filledAnswers > 300, "only " + filledAnswers + " answers had rows");
     }
   }
 
