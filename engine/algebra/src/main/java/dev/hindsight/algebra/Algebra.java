@@ -59,6 +59,15 @@ public sealed interface Algebra {
     return Stream.concat(Stream.of(this), inner.flatMap(Algebra::parts));
   }
 
+  /** Whether it is a solution modifier of a query or subquery, or its grouping. */
+  default boolean isModifier() {
+    return this instanceof Window
+        || this instanceof Distinct
+        || this instanceof Project
+        || this instanceof Order
+        || this instanceof Group;
+  }
+
   /** Whether every solution needs a triple, so that it proves that its graph exists. */
   default boolean matchesTriple() {
     return switch (this) {

@@ -17,7 +17,10 @@ public sealed interface Expression permits Operand, Expression.Call, Expression.
     return this instanceof Exists;
   }
 
-  /** Whether equal rows give equal values throughout one query. It does not look into EXISTS. */
+  /**
+   * Whether equal rows give equal values throughout one query. It does not look into EXISTS, which
+   * no plan holds. Algebra is judged by {@link Volatility}.
+   */
   default boolean isDeterministic() {
     if (!(this instanceof Call call)) {
       return true;

@@ -187,7 +187,8 @@ public final class Operators {
             && !run.withParameter(
                 parameter,
                 run.terms().term(rows.value(slot, 0)),
-                () -> body.run(run, rows, sink))) {
+                sink,
+                later -> body.run(run, rows, later))) {
           return false;
         }
       }

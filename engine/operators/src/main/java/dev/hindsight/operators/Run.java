@@ -4,12 +4,15 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Terms;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,10 @@ public abstract class Run extends RunMemory {
   private int[] parameterIds;
 
   private IdentityHashMap<Object, Object> locals = new IdentityHashMap<>(8);
+
+  /** Those that are hidden for now. They hold ids all the same. */
+  private final List<IdentityHashMap<Object, Object>> hiddenLocals = new ArrayList<>(0);
+
   private @Nullable StepClock clock;
   private @Nullable FirstMatches firstMatches;
   private @Nullable Split split;
@@ -145,14 +152,24 @@ public abstract class Run extends RunMemory {
    * Drops all that operators remember but what is {@link Lasting}, and the memory reserved for it.
    */
   protected final void forgetAll() {
-    locals.values().removeIf(value -> !(value instanceof Lasting));
+    allLocals().forEach(each -> each.values().removeIf(value -> !(value instanceof Lasting)));
     release(reservedBytes());
     reserve(lasting().mapToLong(Lasting::bytes).sum());
   }
 
   @Override
   final Stream<Lasting> lasting() {
-    return locals.values().stream().filter(Lasting.class::isInstance).map(Lasting.class::cast);
+    return allLocals()
+        .flatMap(each -> each.values().stream())
+        .filter(Lasting.class::isInstance)
+        .map(Lasting.class::cast);
+  }
+
+  private Stream<IdentityHashMap<Object, Object>> allLocals() {
+    Set<IdentityHashMap<Object, Object>> all = Collections.newSetFromMap(new IdentityHashMap<>());
+    all.add(locals);
+    all.addAll(hiddenLocals);
+    return all.stream();
   }
 
   /** The term of a constant or parameter; null for a variable. */
@@ -178,8 +195,12 @@ public abstract class Run extends RunMemory {
     return term == null ? Terms.UNBOUND : terms().intern(term);
   }
 
-  /** Runs a body with one more parameter, and with nothing remembered from other values of it. */
-  final boolean withParameter(int index, Term value, BooleanSupplier body) {
+  /**
+   * Runs a body with one more parameter, and with nothing remembered from other values of it. The
+   * steps after it, which take its rows through the sink, remember what they did before.
+   */
+  final boolean withParameter(int index, Term value, Sink sink, Predicate<Sink> body) {
+    IdentityHashMap<Object, Object> outerLocals = locals;
     Term[] outerParameters = parameters;
     int[] outerIds = parameterIds;
     parameters = Arrays.copyOf(parameters, Math.max(parameters.length, index + 1));
@@ -187,7 +208,8 @@ public abstract class Run extends RunMemory {
     parameterIds = Arrays.copyOf(parameterIds, parameters.length);
     parameterIds[index] = Terms.UNBOUND;
     try {
-      return withOwnLocals(body);
+      return withOwnLocals(
+          () -> body.test(rows -> withLocals(outerLocals, () -> sink.accept(rows))));
     } finally {
       parameters = outerParameters;
       parameterIds = outerIds;
@@ -196,15 +218,23 @@ public abstract class Run extends RunMemory {
 
   /** Runs a body that finds nothing remembered, and leaves nothing. */
   final boolean withOwnLocals(BooleanSupplier body) {
-    IdentityHashMap<Object, Object> outerLocals = locals;
-    locals = new IdentityHashMap<>(8);
+    IdentityHashMap<Object, Object> own = new IdentityHashMap<>(8);
+    try {
+      return withLocals(own, body);
+    } finally {
+      for (Object local : own.values()) {
+        release(local instanceof Booked booked ? booked.bytes() : 0);
+      }
+    }
+  }
+
+  private boolean withLocals(IdentityHashMap<Object, Object> shown, BooleanSupplier body) {
+    hiddenLocals.add(locals);
+    locals = shown;
     try {
       return body.getAsBoolean();
     } finally {
-      for (Object local : locals.values()) {
-        release(local instanceof Booked booked ? booked.bytes() : 0);
-      }
-      locals = outerLocals;
+      locals = hiddenLocals.removeLast();
     }
   }
 

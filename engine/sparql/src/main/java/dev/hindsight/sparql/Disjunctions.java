@@ -3,6 +3,7 @@ package dev.hindsight.sparql;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Volatility;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,24 +132,21 @@ record Disjunctions(FilterSeeds seeds) {
     return false;
   }
 
-  /** Whether it is small, and gives the same solutions each time. */
+  /** Whether it is small and cheap, and gives the same solutions each time. */
   private static boolean canCopy(Algebra pattern) {
     List<Algebra> parts = new ArrayList<>(List.of(pattern));
     for (int at = 0; at < parts.size() && parts.size() <= MOST_PARTS; at++) {
       Algebra part = parts.get(at);
-      if (part instanceof Algebra.Service
-          || part instanceof Algebra.PathSearch
+      if (part instanceof Algebra.PathSearch
           || part instanceof Algebra.Lateral
           || part instanceof Algebra.ForEach
-          || part instanceof Algebra.Window
-          || part instanceof Algebra.Group
-          || !part.expressions().stream().allMatch(Expression::isDeterministic)) {
+          || part instanceof Algebra.Group) {
         return false;
       }
       parts.addAll(part.operands());
       part.expressions().stream().flatMap(Expression::patterns).forEach(parts::add);
     }
-    return parts.size() <= MOST_PARTS;
+    return parts.size() <= MOST_PARTS && new Volatility().isRepeatable(pattern);
   }
 
   private static List<Expression> operandsOf(String operator, Expression condition) {

@@ -1,11 +1,11 @@
 package dev.hindsight.sparql;
 
-import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.PathQuery;
 import dev.hindsight.algebra.PathQuery.Field;
+import dev.hindsight.algebra.Volatility;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -245,7 +245,7 @@ final class PathSearches {
         "needs an edge pattern that binds both " + start + " and " + end);
     Algebra pattern = new Patterns(inner).translate(edge);
     require(
-        pattern.parts().allMatch(PathSearches::isRepeatable),
+        new Volatility().isDetermined(pattern),
         "needs edges that are the same each time: no SERVICE, RAND, SAMPLE, GROUP_CONCAT, or LIMIT without ORDER BY");
     Operand.Variable from = new Operand.Variable(inner.slot(start));
     Operand.Variable to = new Operand.Variable(inner.slot(end));
@@ -259,21 +259,6 @@ final class PathSearches {
       }
     }
     return tests.isEmpty() ? pattern : new Algebra.Filter(pattern, tests);
-  }
-
-  private static boolean isRepeatable(Algebra part) {
-    return part.expressions().stream().allMatch(Expression::isDeterministic)
-        && switch (part) {
-          case Algebra.Service _ -> false;
-          case Algebra.Window(var input, _, _) ->
-              (input instanceof Algebra.Distinct(var selected) ? selected : input)
-                  instanceof Algebra.Project(Algebra.Order _, _);
-          case Algebra.Group group ->
-              group.aggregates().stream()
-                  .map(Aggregate::kind)
-                  .noneMatch(Set.of(Aggregate.Kind.SAMPLE, Aggregate.Kind.GROUP_CONCAT)::contains);
-          default -> true;
-        };
   }
 
   /** Binds a slot to the predicate of the triple that joins an edge's ends, where there is one. */

@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Rebuilding;
 import dev.hindsight.catalog.Catalog;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -67,7 +68,7 @@ final class Definer {
 
   private @Nullable Definition define(List<Integer> outputs, boolean splitsLists, Catalog catalog) {
     body = withListsSplit(body, splitsLists && subquery.top() instanceof Algebra.Group);
-    Algebra top = Rewriting.rebuilt(subquery.top(), UnaryOperator.identity(), this::bound);
+    Algebra top = Rebuilding.rebuilt(subquery.top(), UnaryOperator.identity(), this::bound);
 
     BitSet liftable = new BitSet();
     lift(new ArrayList<>()).forEach(lifting -> liftable.set(lifting.parameter()));
@@ -86,7 +87,7 @@ final class Definer {
     Form form;
     List<Integer> columns;
     UnaryOperator<Algebra> over;
-    if (Rewriting.withFirst(top, body) instanceof Algebra.Group group) {
+    if (Rebuilding.withFirst(top, body) instanceof Algebra.Group group) {
       form =
           new Grouping(
               group,
@@ -208,7 +209,7 @@ final class Definer {
               .toList());
     }
     if (Rewriting.isTail(algebra)) {
-      return Rewriting.withFirst(algebra, withListsSplit(algebra.operands().getFirst(), longToo));
+      return Rebuilding.withFirst(algebra, withListsSplit(algebra.operands().getFirst(), longToo));
     }
     if (!(algebra instanceof Algebra.Values(var slots, var rows))
         || !Rewriting.parameters(algebra).intersects(varying)

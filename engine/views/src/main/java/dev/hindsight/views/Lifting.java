@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Rebuilding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -48,7 +49,7 @@ record Lifting(int parameter, int slot) {
       return null;
     }
     Algebra lifted =
-        Rewriting.rebuilt(
+        Rebuilding.rebuilt(
             algebra,
             operand -> isIn(operand) ? requireNonNull(of(operand)) : operand,
             value -> Rewriting.substituted(value, this::replaced));

@@ -3,6 +3,7 @@ package dev.hindsight.views;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Rebuilding;
 import dev.hindsight.functions.LanguageTags;
 import dev.hindsight.operators.TextConditions;
 import java.util.ArrayList;
@@ -37,14 +38,14 @@ final class Residual {
   /** The algebra without such filters, and with their dimensions bound. */
   Algebra takeFrom(Algebra algebra) {
     if (algebra instanceof Algebra.Join) {
-      return Rewriting.withOperands(algebra, this::takeFrom);
+      return Rebuilding.withOperands(algebra, this::takeFrom);
     }
     if (!Rewriting.isTail(algebra)) {
       return algebra;
     }
     Algebra input = takeFrom(algebra.operands().getFirst());
     if (!(algebra instanceof Algebra.Filter(_, var all))) {
-      return Rewriting.withFirst(algebra, input);
+      return Rebuilding.withFirst(algebra, input);
     }
     List<Expression> staying = all.stream().filter(condition -> !isLeft(condition)).toList();
     Algebra[] result = {staying.isEmpty() ? input : new Algebra.Filter(input, staying)};

@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Rebuilding;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
@@ -268,7 +269,7 @@ final class Rewrite {
             .apply(new Algebra.Table(columns, total, new Operand.Parameter(firstTable + i), rows));
       }
     }
-    return Rewriting.withOperands(algebra, operand -> withTables(operand, sizes));
+    return Rebuilding.withOperands(algebra, operand -> withTables(operand, sizes));
   }
 
   private record Relabelled(ResultSink sink, AtomicLong nanos) implements ResultSink {

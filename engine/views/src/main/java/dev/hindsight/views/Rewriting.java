@@ -3,6 +3,7 @@ package dev.hindsight.views;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Rebuilding;
 import dev.hindsight.query.plan.QueryBlocks;
 import java.util.BitSet;
 import java.util.List;
@@ -14,27 +15,10 @@ import java.util.stream.Stream;
 final class Rewriting {
   private Rewriting() {}
 
-  /** An algebra's operator over other operands. */
-  static Algebra withOperands(Algebra algebra, UnaryOperator<Algebra> change) {
-    return rebuilt(algebra, change, UnaryOperator.identity());
-  }
-
-  /** An algebra's operator with another first operand. */
-  static Algebra withFirst(Algebra algebra, Algebra first) {
-    boolean[] isFirst = {true};
-    return withOperands(
-        algebra,
-        operand -> {
-          Algebra kept = isFirst[0] ? first : operand;
-          isFirst[0] = false;
-          return kept;
-        });
-  }
-
   /** Offers every expression and place to a function, inner ones first. A place must stay one. */
   static Algebra substituted(Algebra algebra, UnaryOperator<Expression> change) {
     Algebra whole =
-        rebuilt(
+        Rebuilding.rebuilt(
             algebra, operand -> substituted(operand, change), value -> substituted(value, change));
     if (whole instanceof Algebra.PathSearch search) {
       return search.with(search.source(), search.destination(), substituted(search.edge(), change));
@@ -96,71 +80,7 @@ final class Rewriting {
         || algebra instanceof Algebra.Minus;
   }
 
-  static Algebra rebuilt(
-      Algebra algebra, UnaryOperator<Algebra> operand, UnaryOperator<Expression> value) {
-    UnaryOperator<Operand> place = it -> (Operand) value.apply(it);
-    return switch (algebra) {
-      case Algebra.Triple it ->
-          new Algebra.Triple(
-              place.apply(it.subject()), place.apply(it.predicate()), place.apply(it.object()));
-      case Algebra.Closure it ->
-          new Algebra.Closure(
-              place.apply(it.subject()),
-              place.apply(it.object()),
-              it.step(),
-              it.from(),
-              it.to(),
-              it.reflexive(),
-              it.transitive());
-      case Algebra.PathSearch it ->
-          it.with(place.apply(it.source()), place.apply(it.destination()), it.edge());
-      case Algebra.Lateral it ->
-          new Algebra.Lateral(operand.apply(it.left()), operand.apply(it.right()));
-      case Algebra.ForEach it ->
-          new Algebra.ForEach(
-              it.slot(),
-              (Operand.Parameter) value.apply(it.parameter()),
-              operand.apply(it.input()));
-      case Algebra.Join it -> new Algebra.Join(each(it.inputs(), operand));
-      case Algebra.Union it -> new Algebra.Union(each(it.inputs(), operand));
-      case Algebra.LeftJoin it ->
-          new Algebra.LeftJoin(
-              operand.apply(it.left()), operand.apply(it.right()), each(it.conditions(), value));
-      case Algebra.Minus it ->
-          new Algebra.Minus(operand.apply(it.left()), operand.apply(it.right()));
-      case Algebra.Filter it ->
-          new Algebra.Filter(operand.apply(it.input()), each(it.conditions(), value));
-      case Algebra.Extend it ->
-          new Algebra.Extend(operand.apply(it.input()), it.slot(), value.apply(it.value()));
-      case Algebra.Values it ->
-          new Algebra.Values(it.slots(), each(it.rows(), row -> each(row, place)));
-      case Algebra.Table it ->
-          new Algebra.Table(it.slots(), it.total(), place.apply(it.rows()), it.size());
-      case Algebra.Graph it -> new Algebra.Graph(place.apply(it.name()), operand.apply(it.input()));
-      case Algebra.Service it -> it;
-      case Algebra.Group it ->
-          new Algebra.Group(
-              operand.apply(it.input()),
-              it.keys(),
-              each(it.aggregates(), one -> one.with(one.slot(), each(one.arguments(), value))));
-      case Algebra.Order it ->
-          new Algebra.Order(
-              operand.apply(it.input()),
-              each(
-                  it.keys(),
-                  key -> new Algebra.SortKey(value.apply(key.value()), key.direction())));
-      case Algebra.Project it -> new Algebra.Project(operand.apply(it.input()), it.slots());
-      case Algebra.Distinct it -> new Algebra.Distinct(operand.apply(it.input()));
-      case Algebra.Window it ->
-          new Algebra.Window(operand.apply(it.input()), it.offset(), it.limit());
-    };
-  }
-
   static <T> List<T> joined(List<? extends T> first, List<? extends T> second) {
     return Stream.<T>concat(first.stream(), second.stream()).toList();
-  }
-
-  private static <T> List<T> each(List<T> items, UnaryOperator<T> change) {
-    return items.stream().map(change).toList();
   }
 }

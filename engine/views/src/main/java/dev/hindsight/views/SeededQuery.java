@@ -3,6 +3,7 @@ package dev.hindsight.views;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.PackedRows;
+import dev.hindsight.algebra.Rebuilding;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +55,7 @@ final class SeededQuery {
   /** Joins the seeds where the variable is first bound, so that no plan can put them last. */
   private Algebra seeded(Algebra algebra, Algebra seeds) {
     if (algebra instanceof Algebra.Union) {
-      return Rewriting.withOperands(algebra, branch -> seeded(branch, seeds));
+      return Rebuilding.withOperands(algebra, branch -> seeded(branch, seeds));
     }
     if (algebra instanceof Algebra.Join(var inputs)) {
       List<Algebra> all = new ArrayList<>();
@@ -71,6 +72,6 @@ final class SeededQuery {
             || algebra instanceof Algebra.Graph
             || !Rewriting.isCertain(slot, algebra.operands().getFirst())
         ? new Algebra.Join(List.of(seeds, algebra))
-        : Rewriting.withFirst(algebra, seeded(algebra.operands().getFirst(), seeds));
+        : Rebuilding.withFirst(algebra, seeded(algebra.operands().getFirst(), seeds));
   }
 }

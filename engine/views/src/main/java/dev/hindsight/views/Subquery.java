@@ -2,7 +2,7 @@ package dev.hindsight.views;
 
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Volatility;
 import java.util.List;
 import java.util.Set;
 
@@ -62,15 +62,17 @@ record Subquery(Algebra top, List<Algebra> above) {
 
   /** Whether its rows follow from the data alone, each from the solutions near one anchor. */
   boolean mayBeKept() {
-    return top.parts()
-        .allMatch(
-            part ->
-                !(part instanceof Algebra.Service || part instanceof Algebra.Window)
-                    && !runsForEachRow(part)
-                    && !(part instanceof Algebra.Graph graph && !graph.input().matchesTriple())
-                    && part.expressions().stream().allMatch(Expression::isDeterministic)
-                    && !(part instanceof Algebra.Group group
-                        && group.aggregates().stream().anyMatch(Subquery::needsItsRows)));
+    // The top may sample, since any of a group's values will do for as long as the group has it.
+    Volatility volatility = new Volatility();
+    return volatility.isRepeatable(body())
+        && top.expressions().stream().allMatch(volatility::isRepeatable)
+        && top.parts()
+            .allMatch(
+                part ->
+                    !runsForEachRow(part)
+                        && !(part instanceof Algebra.Graph graph && !graph.input().matchesTriple())
+                        && !(part instanceof Algebra.Group group
+                            && group.aggregates().stream().anyMatch(Subquery::needsItsRows)));
   }
 
   /** What it reads depends on the rows around it, so no anchor bounds what a write can change. */

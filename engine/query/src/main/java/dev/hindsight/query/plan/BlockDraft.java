@@ -1,6 +1,7 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Volatility;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -112,23 +113,46 @@ final class BlockDraft {
     }
   }
 
+  /** Whether it draws for each row that it is given. What runs apart does not. */
   private static boolean draws(Operation operation) {
     return switch (operation) {
       case Operation.Test(var condition) -> !condition.isDeterministic();
       case Operation.Assign(_, var value) -> !value.isDeterministic();
-      case Pattern _, Operation.Subquery _, Operation.Minus _ -> false;
-      default -> operation.blocks().stream().anyMatch(Block::draws);
+      case Pattern _,
+          Operation.Values _,
+          Operation.Service _,
+          Operation.Subquery _,
+          Operation.Minus _ ->
+          false;
+      case Operation.Walk _,
+          Operation.Search _,
+          Operation.Extension _,
+          Operation.Exists _,
+          Operation.Union _,
+          Operation.GraphNames _,
+          Operation.ForEach _ ->
+          operation.blocks().stream().anyMatch(Block::draws);
     };
   }
 
+  /** Carries the verdicts of {@link Volatility} from an operation's parts to the whole. */
   private static boolean isRepeatable(Operation operation) {
     return switch (operation) {
-      case Pattern _ -> true;
-      case Operation.Service _ -> false;
-      case Operation.Subquery subquery
-          when subquery.modifiers().stream().anyMatch(Volatility::chooses) ->
-          false;
-      default -> !draws(operation) && operation.blocks().stream().allMatch(Block::repeatable);
+      case Pattern _, Operation.Values _ -> true;
+      case Operation.Test _, Operation.Assign _ -> !draws(operation);
+      case Operation.Service(var service, _) -> !Volatility.chooses(service);
+      case Operation.Subquery subquery ->
+          subquery.modifiers().stream().noneMatch(Volatility::chooses)
+              && subquery.body().repeatable();
+      case Operation.Walk _,
+          Operation.Search _,
+          Operation.Extension _,
+          Operation.Exists _,
+          Operation.Minus _,
+          Operation.Union _,
+          Operation.GraphNames _,
+          Operation.ForEach _ ->
+          operation.blocks().stream().allMatch(Block::repeatable);
     };
   }
 }

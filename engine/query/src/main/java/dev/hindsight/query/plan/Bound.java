@@ -21,6 +21,11 @@ record Bound(Slots certain, Slots possible, boolean unit) {
     return bound;
   }
 
+  /** These variables in any number of rows. */
+  Bound repeated() {
+    return new Bound(certain, possible, false);
+  }
+
   Bound without(Slots slots) {
     return new Bound(certain.minus(slots), possible.minus(slots), false);
   }

@@ -210,7 +210,7 @@ final class CostModel {
       case Pattern pattern ->
           cardinalities.signature(item, pattern, estimate, estimate.possible(), true);
       case Operation.Test(var condition) -> Cardinalities.signature(condition, estimate);
-      case Operation.Service(var service) ->
+      case Operation.Service(var service, _) ->
           Cardinalities.mix(
               service.template().hashCode(),
               item.variables().possible().and(estimate.possible()).size());

@@ -10,6 +10,7 @@ import dev.hindsight.operators.Plan;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,15 +63,16 @@ final class Cutoffs {
   }
 
   /**
-   * Whether a block's first fragment sends only its best rows. It may if each of them gives a row
-   * of the block, and it pays if they are few among many.
+   * Whether a block's first fragment sends only its best rows. It may if it can run twice and each
+   * of them gives a row of the block, and it pays if they are few among many.
    */
   boolean isInStore(Block block, Part part) {
     Wanted own = wanted.get(block.id());
     if (own == null
         || part.site() == null
         || !part.before().unit()
-        || !builder.mayShipThirdLevel()) {
+        || !builder.mayShipThirdLevel()
+        || !part.moves().stream().allMatch(move -> block.item(move).repeatable())) {
       return false;
     }
     Choices.Move last = part.moves().getLast();
@@ -82,12 +84,15 @@ final class Cutoffs {
         && keepsEveryRow(block, part);
   }
 
-  /** The plan of such a fragment, whose rows hold some variables. */
-  Plan inStore(Block block, Part part, Plan rows, Slots held) {
+  /**
+   * What cuts off the rows of such a fragment, which hold some variables. Every row that it is
+   * given counts towards the threshold, so nothing after it may drop one.
+   */
+  UnaryOperator<Plan> inStore(Block block, Part part, Slots held) {
     Wanted own = requireNonNull(wanted.get(block.id()));
     builder.noted(own.key.value());
     Slots identity = (own.identity.isEmpty() ? held : own.identity).and(certainAfter(block, part));
-    return new Plan.Cutoff(rows, own.key, identity.toArray(), own.needed, true);
+    return rows -> new Plan.Cutoff(rows, own.key, identity.toArray(), own.needed, true);
   }
 
   private static Slots certainAfter(Block block, Part part) {
@@ -151,7 +156,8 @@ final class Cutoffs {
   private boolean noteGroups(
       Block sorted, Algebra.SortKey key, @Nullable Slots distinct, int needed) {
     if (sorted.items().isEmpty()
-        || !(sorted.items().getFirst().operation() instanceof Operation.Subquery inner)) {
+        || !(sorted.items().getFirst().operation() instanceof Operation.Subquery inner)
+        || inner.original() != null) {
       return false;
     }
     Slots bound = sorted.items().getFirst().variables().possible();

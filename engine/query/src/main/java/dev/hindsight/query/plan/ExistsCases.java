@@ -48,7 +48,10 @@ final class ExistsCases {
                 .minus(left.certain())
                 .minus(context.substituted())
                 .and(analysis.of(pattern).mentioned());
-    return cases(pattern, unsure, context.substituting(left.possible().minus(unsure), existence));
+    Context inner = context.substituting(left.possible().minus(unsure), existence);
+    Context.Subqueries kept =
+        unsure.isEmpty() ? Context.Subqueries.KEPT : Context.Subqueries.SHARED;
+    return cases(pattern, unsure, existence ? inner : inner.keeping(kept));
   }
 
   private Block cases(Algebra pattern, Slots unsure, Context context) {

@@ -11,6 +11,7 @@ import dev.hindsight.operators.fragment.Fragment;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Builds one fragment: the plan that shards run for a part, and how it is sent to them. */
@@ -93,10 +94,11 @@ final class FragmentBuilder {
     if (reduction != null) {
       SubqueryModifiers.expressions(reduction.modifier()).forEach(builder::noted);
     }
+    UnaryOperator<Plan> cutoff = UnaryOperator.identity();
     if (cutoffs.isInStore(block, part)
         && !(reduction != null && reduction.modifier() instanceof Algebra.Order)) {
       builder.planned().add(block, part, Shortcut.CUTOFF_IN_STORE);
-      plan = cutoffs.inStore(block, part, plan, outputs);
+      cutoff = cutoffs.inStore(block, part, outputs);
     }
     reducers.replaceAll(reducer -> reducer.in(newParameter()));
     for (Leaves.Reducer reducer : reducers) {
@@ -109,6 +111,7 @@ final class FragmentBuilder {
     if (site.subjects().needFilter()) {
       plan = followedBy(plan, StarPlans.picking(site, newParameter()), tested.minus(outputs));
     }
+    plan = cutoff.apply(plan);
     boolean distinct =
         demand.distinct() && (mergesKeys || !outputs.containsAll(bindable.minus(settled)));
     if (items.isInExists()

@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Volatility;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;

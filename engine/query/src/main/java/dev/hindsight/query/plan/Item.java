@@ -1,6 +1,7 @@
 package dev.hindsight.query.plan;
 
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Volatility;
 import dev.hindsight.operators.Plan;
 
 /**

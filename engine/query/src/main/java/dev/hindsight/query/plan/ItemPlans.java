@@ -44,7 +44,7 @@ final class ItemPlans {
   }
 
   Plan plan(Item item, Choices.Method method, Bound bound, RowDemand demand) {
-    Bound many = new Bound(bound.certain(), bound.possible(), false);
+    Bound many = bound.repeated();
     RowDemand all = demand.ofAll(demand.live());
     return switch (item.operation()) {
       case Pattern pattern -> {
@@ -106,7 +106,7 @@ final class ItemPlans {
           new Plan.External(Operators.table((Algebra.Table) table));
       case Operation.Subquery subquery ->
           subqueries.joined(item, subquery, method, bound, demand, isInExists());
-      case Operation.Service(var service) -> subqueries.service(item, service, bound, demand);
+      case Operation.Service service -> subqueries.service(item, service, bound, demand);
       case Operation.GraphNames(int slot, Block probe, Block scan) -> {
         Plan exists =
             exists(

@@ -155,8 +155,15 @@ public interface Leaves {
    * @param limit any so many of its solutions will do
    * @param forgets whether the run may forget all terms between two pages
    * @param live the slots that the rest of the plan reads
+   * @param substituted the slots whose values are written into its query, and not joined
    */
-  record ServiceUse(boolean once, long limit, boolean forgets, IntPredicate live) {}
+  record ServiceUse(
+      boolean once, long limit, boolean forgets, IntPredicate live, IntPredicate substituted) {
+    /** For a SERVICE that is only joined. */
+    public ServiceUse(boolean once, long limit, boolean forgets, IntPredicate live) {
+      this(once, limit, forgets, live, _ -> false);
+    }
+  }
 
   Operator service(Algebra.Service service, ServiceUse use);
 }

@@ -4,8 +4,7 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
-import dev.hindsight.core.ErrorCode;
-import dev.hindsight.core.HindsightException;
+import dev.hindsight.algebra.Volatility;
 import dev.hindsight.wire.DeepStacks;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Flattens algebra into {@link Block}s, so that the optimizer can reorder as much as SPARQL allows.
@@ -26,7 +26,15 @@ final class Normalizer {
   private static final Algebra NOTHING = new Algebra.Join(List.of());
 
   private final Variables.Analysis analysis = new Variables.Analysis();
-  private final Volatility volatility = new Volatility(analysis);
+  private final Volatility volatility = new Volatility();
+  private final DrawKeys drawKeys = new DrawKeys(volatility, analysis);
+
+  /** By their bodies, the GRAPHs that are planned more than once, as their copies share them. */
+  private final IdentityHashMap<Algebra, Algebra> copiedGraphs = new IdentityHashMap<>();
+
+  /** The numbers of the subqueries that are planned more than once. */
+  private final IdentityHashMap<Algebra, Integer> originals = new IdentityHashMap<>();
+
   private final Set<Algebra> graphLeaves = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /**
@@ -96,18 +104,19 @@ final class Normalizer {
       case Algebra.Values values ->
           draft.add(new Operation.Values(values, values.rows().size()), variables);
       case Algebra.Table table -> draft.add(new Operation.Values(table, table.size()), variables);
-      case Algebra.Service service
-          when context.substituted().meets(Slots.of(service.sensitive())) ->
-          throw new HindsightException(
-              ErrorCode.UNSUPPORTED,
-              "inside EXISTS, a SERVICE that uses an outer variable may hold only patterns, and filters on their own variables; move the rest outside the SERVICE");
       case Algebra.Service service ->
-          draft.addDependent(new Operation.Service(service), variables, variables.possible());
+          draft.addDependent(
+              new Operation.Service(
+                  service, context.substituted().and(Slots.of(service.sensitive()))),
+              variables,
+              variables.possible());
       case Algebra.Graph(Operand.Variable name, var input)
           when !graphLeaves.contains(algebra) && !isConjunctive(input, name) ->
           flatten(draft, inColumn(name, input, context), outside, context);
       case Algebra.Graph(var name, var input) -> graph(draft, name, input, outside, context);
-      case Algebra.Project(var input, _) when !(input instanceof Algebra.Order) ->
+      case Algebra.Project(var input, _)
+          when !(input instanceof Algebra.Order)
+              && !(context.keepsSubqueries() && volatility.draws(input)) ->
           flatten(draft, input, outside, context);
       // Repeats and order mean nothing to an EXISTS, and a subquery might run once for each row.
       case Algebra.Distinct(var input) when context.existence() ->
@@ -244,9 +253,7 @@ final class Normalizer {
               left);
         }
       }
-      case Algebra.Lateral(_, var right) ->
-          draft.addTail(
-              new Operation.Union(List.of(existsCases.lateral(right, left, context))), added, left);
+      case Algebra.Lateral(_, var right) -> lateral(draft, right, left, context);
       case Algebra.Filter(_, var conditions) ->
           conditions.forEach(condition -> test(draft, condition, left, context));
       case Algebra.Extend(_, int slot, var value) -> {
@@ -263,6 +270,23 @@ final class Normalizer {
       }
       default -> throw new IllegalArgumentException("it has no left operand: " + algebra);
     }
+  }
+
+  private void lateral(BlockDraft draft, Algebra pattern, Variables operand, Context context) {
+    Algebra right = pattern;
+    Variables left = operand;
+    if (volatility.drawsOutsideSubqueries(pattern)) {
+      Operand.Variable row = numbering.variable();
+      Variables own = Variables.bound(Slots.of(row));
+      draft.addTail(
+          new Operation.Assign(row.slot(), new Expression.Call("bnode", List.of())), own, left);
+      right = drawKeys.afreshFor(Slots.of(row), pattern);
+      left = operand.join(own);
+    }
+    draft.addTail(
+        new Operation.Union(List.of(existsCases.lateral(right, left, context))),
+        analysis.of(right),
+        left);
   }
 
   private boolean isRename(Algebra algebra) {
@@ -292,10 +316,12 @@ final class Normalizer {
    */
   private void subtractByRow(BlockDraft draft, Algebra right, Variables left, Context context) {
     Variables others = analysis.of(right);
-    for (int slot : left.possible().and(others.possible()).toArray()) {
+    int[] shared = left.possible().and(others.possible()).toArray();
+    Context each = shared.length > 1 ? context.keeping(Context.Subqueries.SHARED) : context;
+    for (int slot : shared) {
       Operand.Variable mark = numbering.variable();
       Expression isBound = new Expression.Call("bound", List.of(new Operand.Variable(slot)));
-      Block match = block(new Algebra.Filter(right, List.of(isBound)), context.unjoined());
+      Block match = block(new Algebra.Filter(right, List.of(isBound)), each.unjoined());
       draft.addTail(
           new Operation.Exists(match, mark.slot(), null),
           Variables.bound(Slots.of(mark)).join(others.read()),
@@ -339,8 +365,16 @@ final class Normalizer {
   }
 
   private Algebra inColumn(Operand.Variable graph, Algebra input, Context context) {
-    return new GraphColumn(
-            numbering, analysis, volatility, graphLeaves, graph, context.substituted())
+    if (!context.isCopy() || volatility.isRepeatable(input)) {
+      return inColumn(graph, input, context.substituted());
+    }
+    // The one form must suit whatever each copy substitutes.
+    return copiedGraphs.computeIfAbsent(
+        input, _ -> inColumn(graph, input, analysis.of(input).mentioned().with(graph.slot())));
+  }
+
+  private Algebra inColumn(Operand.Variable graph, Algebra input, Slots substituted) {
+    return new GraphColumn(numbering, analysis, volatility, graphLeaves, graph, substituted)
         .rewrite(input);
   }
 
@@ -386,7 +420,19 @@ final class Normalizer {
     BlockDraft once = new BlockDraft(numbering);
     once.add(new Operation.ForEach(slot, parameter, body), variables);
     return new Operation.Subquery(
-        once.finish(), List.of(), given(substituted, variables).with(slot), Slots.NONE);
+        once.finish(),
+        List.of(),
+        given(substituted, variables).with(slot),
+        Slots.NONE,
+        original(input, context));
+  }
+
+  /** Null unless the algebra is planned more than once, and may not be evaluated twice. */
+  private Operation.@Nullable Original original(Algebra algebra, Context context) {
+    return context.isCopy() && !volatility.isRepeatable(algebra)
+        ? new Operation.Original(
+            originals.computeIfAbsent(algebra, _ -> originals.size()), context.graph())
+        : null;
   }
 
   /** What a subquery reads from outside. */
@@ -418,6 +464,12 @@ final class Normalizer {
     while (rest[0] instanceof Algebra.Window
         || rest[0] instanceof Algebra.Distinct
         || rest[0] instanceof Algebra.Project) {
+      if (context.keepsSubqueries()
+          && !modifiers.isEmpty()
+          && modifiers.getLast() instanceof Algebra.Project) {
+        // The subquery inside may select fewer of the outer variables.
+        break;
+      }
       modifiers.add(rest[0]);
       rest[0] = rest[0].operands().getFirst();
     }
@@ -461,13 +513,17 @@ final class Normalizer {
   private Operation subquery(
       Algebra whole, Algebra body, List<Algebra> modifiers, Context context) {
     Slots substituted = context.substituted().and(analysis.of(whole).mentioned());
-    Block rows = block(body, context.apart(substituted));
+    Slots apart = context.keepsSubqueries() && !modifiers.isEmpty() ? substituted : Slots.NONE;
+    Block rows = block(drawKeys.afreshFor(apart, body), context.apart(substituted));
     Slots given = given(substituted, analysis.of(whole));
+    Operation.Original original = original(whole, context);
     // Which rows a LIMIT keeps depends on all the others.
     boolean seedable =
-        given.isEmpty() && modifiers.stream().noneMatch(Algebra.Window.class::isInstance);
-    Slots seeds = volatility.boundAtEachDraw(whole, analysis.of(whole).certain());
-    return new Operation.Subquery(rows, modifiers, given, seedable ? seeds : Slots.NONE);
+        given.isEmpty()
+            && original == null
+            && modifiers.stream().noneMatch(Algebra.Window.class::isInstance);
+    Slots seeds = drawKeys.boundAtEachDraw(whole, analysis.of(whole).certain());
+    return new Operation.Subquery(rows, modifiers, given, seedable ? seeds : Slots.NONE, original);
   }
 
   private void walk(

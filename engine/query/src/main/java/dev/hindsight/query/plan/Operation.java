@@ -83,8 +83,14 @@ sealed interface Operation
    *     It runs once for each of their values.
    * @param seeds variables whose values it may be given, since that only leaves out solutions that
    *     would not join
+   * @param original null unless it has copies, whose solutions it must share
    */
-  record Subquery(Block body, List<Algebra> modifiers, Slots substituted, Slots seeds)
+  record Subquery(
+      Block body,
+      List<Algebra> modifiers,
+      Slots substituted,
+      Slots seeds,
+      @Nullable Original original)
       implements Operation {
     /** The variables that go into it by a method. {@code FETCH} runs it apart. */
     Slots seeded(Choices.Method method, Slots bound) {
@@ -98,11 +104,19 @@ sealed interface Operation
 
     /** This subquery with these variables bound when its body starts. */
     Subquery given(Slots slots) {
-      return new Subquery(body, modifiers, slots, Slots.NONE);
+      return new Subquery(body, modifiers, slots, Slots.NONE, original);
     }
   }
 
-  record Service(Algebra.Service service) implements Operation {}
+  /** Names what the copies of a subquery were made from, and the graph that they read. */
+  record Original(int number, @Nullable Operand graph) {}
+
+  /**
+   * A remote endpoint's solutions.
+   *
+   * @param substituted the variables whose values are written into its query, row by row
+   */
+  record Service(Algebra.Service service, Slots substituted) implements Operation {}
 
   /**
    * Binds a slot to each graph of the dataset that holds a triple.

@@ -12,6 +12,7 @@ import dev.hindsight.operators.Shortcut;
 import dev.hindsight.operators.fragment.Fragment;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -106,7 +107,9 @@ public final class PlanBuilder {
     foreseen = new PlannedShortcuts(counting != Counting.FOR_HISTORY);
     items =
         new ItemPlans(
-            this, new SubqueryPlans(this, sources, mode, leaves, keySlot, cutoffs), leaves);
+            this,
+            new SubqueryPlans(this, sources, mode, leaves, keySlot, cutoffs, new HashMap<>()),
+            leaves);
     merges = new Merges(this, sources, choices);
     stars = new StarPlans(this, sources, leaves, choices.blindRows());
   }

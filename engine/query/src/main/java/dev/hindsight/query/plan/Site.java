@@ -45,6 +45,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables, Subjects su
           null;
       case Operation.Subquery subquery
           when once
+              && subquery.original() == null
               && subquery.substituted().isEmpty()
               && isOneShard(stores, sources)
               && canTravel(subquery.body(), Slots.NONE) ->

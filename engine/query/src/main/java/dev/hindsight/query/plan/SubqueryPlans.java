@@ -6,6 +6,7 @@ import dev.hindsight.operators.KeyedWindowOperator;
 import dev.hindsight.operators.OnceOperator;
 import dev.hindsight.operators.Plan;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,41 @@ record SubqueryPlans(
     PlanBuilder.Mode mode,
     Leaves leaves,
     int keySlot,
-    Cutoffs cutoffs) {
+    Cutoffs cutoffs,
+    Map<Copy, Plan> copies) {
+  /** Copies of a subquery share their solutions if they are given the same variables. */
+  record Copy(Operation.Original original, Slots keys) {}
+
   /** A subquery, joined to the rows before it. */
   Plan joined(
+      Item item,
+      Operation.Subquery subquery,
+      Choices.Method method,
+      Bound bound,
+      RowDemand demand,
+      boolean inExists) {
+    Operation.Original original = subquery.original();
+    if (original == null) {
+      return alone(item, subquery, method, bound, demand, inExists);
+    }
+    // The first copy's operator serves all, whatever each of them reads.
+    Copy copy = new Copy(original, subquery.substituted());
+    Plan shared = copies.get(copy);
+    if (shared == null) {
+      shared =
+          alone(
+              item,
+              subquery,
+              method,
+              bound.repeated(),
+              RowDemand.all(item.variables().possible(), false),
+              inExists);
+      copies.put(copy, shared);
+    }
+    return shared;
+  }
+
+  private Plan alone(
       Item item,
       Operation.Subquery subquery,
       Choices.Method method,
@@ -98,8 +131,16 @@ record SubqueryPlans(
   }
 
   /** An endpoint that gets no keys is asked once, however many batches are joined to it. */
-  Plan service(Item item, Algebra.Service service, Bound bound, RowDemand demand) {
+  Plan service(Item item, Operation.Service operation, Bound bound, RowDemand demand) {
+    Algebra.Service service = operation.service();
     Slots own = item.variables().possible();
+    if (!operation.substituted().isEmpty()) {
+      return new Plan.External(
+          leaves.service(
+              service,
+              new Leaves.ServiceUse(
+                  false, Long.MAX_VALUE, false, demand.live()::has, operation.substituted()::has)));
+    }
     if (bound.unit() || bound.possible().meets(own)) {
       return new Plan.External(
           leaves.service(
@@ -128,7 +169,7 @@ record SubqueryPlans(
           && needed != Long.MAX_VALUE
           && subquery.body().items().size() == 1
           && subquery.body().items().getFirst().operation()
-              instanceof Operation.Service(var service)) {
+              instanceof Operation.Service(var service, _)) {
         // Nothing lies between the SERVICE and the LIMIT, so the endpoint can apply it.
         return new Plan.External(
             leaves.service(

@@ -3,6 +3,7 @@ package dev.hindsight.query.plan;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Volatility;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -41,6 +42,6 @@ final class TieBreaks {
   }
 
   private static boolean varies(Expression value, BitSet unsteady) {
-    return !value.isDeterministic() || value.slots().anyMatch(unsteady::get);
+    return new Volatility().draws(value) || value.slots().anyMatch(unsteady::get);
   }
 }

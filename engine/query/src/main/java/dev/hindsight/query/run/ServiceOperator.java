@@ -16,29 +16,38 @@ import dev.hindsight.operators.Operator;
 import dev.hindsight.operators.Run;
 import dev.hindsight.operators.Sink;
 import dev.hindsight.query.plan.Leaves;
+import dev.hindsight.sparql.CorrelatedService;
 import dev.hindsight.sparql.ParseMeter;
 import dev.hindsight.sparql.ServiceBody;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * SERVICE. Values that the input binds are sent along as keys, a batch at a time. With none, the
- * endpoint is asked once in a run.
+ * endpoint is asked once in a run. Values that must be substituted make a query for each tuple.
  */
 final class ServiceOperator implements Operator {
-  /** A run's calls, by their endpoints' addresses. */
-  private record Calls(Map<String, ServiceCall> byAddress) implements Lasting {
+  private static final int CALL_BYTES = 512;
+
+  private record Target(String address, String query) {}
+
+  /** A run's calls. */
+  private record Calls(Map<Target, ServiceCall> byTarget) implements Lasting {
     @Override
     public void giveUpIds() {
-      byAddress.values().forEach(ServiceCall::giveUpIds);
+      byTarget.values().forEach(ServiceCall::giveUpIds);
     }
 
     @Override
     public long bytes() {
-      return byAddress.values().stream().mapToLong(ServiceCall::lastingBytes).sum();
+      return byTarget.entrySet().stream()
+          .mapToLong(call -> bytesOf(call.getKey()) + call.getValue().lastingBytes())
+          .sum();
     }
   }
 
@@ -46,6 +55,7 @@ final class ServiceOperator implements Operator {
   private final Leaves.ServiceUse use;
   private final List<String> names;
   private final int[] slots;
+  private final int[] substituted;
 
   private record Parsed(String query, ServiceBody body) {}
 
@@ -55,7 +65,16 @@ final class ServiceOperator implements Operator {
   ServiceOperator(Algebra.Service service, Leaves.ServiceUse use) {
     this.service = service;
     this.use = use;
-    names = List.copyOf(service.variables().keySet());
+    substituted =
+        service.sensitive().stream()
+            .mapToInt(Integer::intValue)
+            .filter(use.substituted())
+            .toArray();
+    names =
+        service.variables().entrySet().stream()
+            .filter(variable -> !use.substituted().test(variable.getValue()))
+            .map(Map.Entry::getKey)
+            .toList();
     slots =
         names.stream().mapToInt(name -> requireNonNull(service.variables().get(name))).toArray();
   }
@@ -63,7 +82,9 @@ final class ServiceOperator implements Operator {
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
     int[] endpointSlot = service.endpoint().slots().toArray();
-    for (Batch rows : input.partition(endpointSlot)) {
+    for (Batch rows :
+        input.partition(
+            IntStream.concat(IntStream.of(endpointSlot), IntStream.of(substituted)).toArray())) {
       int endpoint =
           endpointSlot.length == 0
               ? run.constant(service.endpoint())
@@ -84,35 +105,63 @@ final class ServiceOperator implements Operator {
   }
 
   private boolean join(QueryRun run, String address, Batch input, Sink sink) {
+    Target target = new Target(address, query(run, input));
     if (use.once() && !service.silent()) {
-      return stream(run, remote(run, address), input, sink);
+      return stream(run, remote(run, target), input, sink);
     }
     return run.local(this, () -> new Calls(new HashMap<>()))
-        .byAddress
+        .byTarget
         .computeIfAbsent(
-            address,
-            _ -> new ServiceCall(run, remote(run, address), names, slots, use, service.silent()))
+            target,
+            _ -> {
+              run.reserve(bytesOf(target));
+              return new ServiceCall(run, remote(run, target), names, slots, use, service.silent());
+            })
         .join(input, sink);
   }
 
-  private RemoteService remote(QueryRun run, String address) {
+  /** A call holds its query twice, as characters. */
+  private static long bytesOf(Target target) {
+    return CALL_BYTES + 2L * Character.BYTES * target.query.length();
+  }
+
+  /** The query for some rows, which all have the same values to substitute. */
+  private String query(QueryRun run, Batch rows) {
     String query = requireNonNull(run.term(service.query())).text();
-    return new RemoteService(run, address, query, names, () -> body(run, query));
+    if (substituted.length == 0) {
+      return query;
+    }
+    CorrelatedService open =
+        run.local(service, () -> metered(run, () -> new CorrelatedService(query)));
+    Map<String, Term> values = new HashMap<>();
+    for (int slot : substituted) {
+      int id = rows.value(slot, 0);
+      if (id != Terms.UNBOUND) {
+        values.put(open.variables().get(service.sensitive().indexOf(slot)), run.terms().term(id));
+      }
+    }
+    return open.with(values, ServiceKeys.STRANGER);
+  }
+
+  private RemoteService remote(QueryRun run, Target target) {
+    return new RemoteService(
+        run, target.address, target.query, names, () -> body(run, target.query));
   }
 
   private ServiceBody body(QueryRun run, String query) {
     Parsed known = parsed;
     if (known == null || !known.query.equals(query)) {
-      try (MemoryAccount.Holding held = run.account().open()) {
-        AtomicLong bytes = new AtomicLong();
-        known =
-            ParseMeter.during(
-                more -> held.resize(bytes.addAndGet(more)),
-                () -> new Parsed(query, ServiceBody.of(query)));
-      }
+      known = metered(run, () -> new Parsed(query, ServiceBody.of(query)));
       parsed = known;
     }
     return known.body;
+  }
+
+  private static <T> T metered(QueryRun run, Supplier<T> parsing) {
+    try (MemoryAccount.Holding held = run.account().open()) {
+      AtomicLong bytes = new AtomicLong();
+      return ParseMeter.during(more -> held.resize(bytes.addAndGet(more)), parsing);
+    }
   }
 
   private boolean stream(QueryRun run, RemoteService remote, Batch unit, Sink sink) {

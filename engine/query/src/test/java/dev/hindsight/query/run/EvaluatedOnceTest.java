@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.TestFederation;
@@ -82,6 +83,12 @@ class EvaluatedOnceTest {
           { SELECT DISTINCT ?t ?v { ?t :colour ?c { SELECT ?t ?v { ?t :kind ?v } LIMIT 5 } } } => 5
           GRAPH ?g { SELECT ?t ?v { ?t :kind ?v } LIMIT 5 } => 5
           ?t :kind ?v MINUS { SELECT ?t { ?t :kind ?k } LIMIT 5 } => 7
+          { ?t :kind ?k LATERAL { BIND(UUID() AS ?v) } } => 12
+          OPTIONAL { ?t :kind ?k LATERAL { OPTIONAL { BIND(UUID() AS ?v) } } } => 12
+          LATERAL { SELECT ?t (RAND() AS ?v) { ?t :kind ?k } } => 12
+          LATERAL { SELECT * { ?t :kind ?k BIND(RAND() AS ?v) } } => 12
+          LATERAL { SELECT ?m ?t ?v { { SELECT ?t (UUID() AS ?v) { ?t :kind ?k } } } } => 12
+          LATERAL { SELECT ?m ?t ?v { ?m :in ?x { SELECT ?t (UUID() AS ?v) { ?t :kind ?k } } } LIMIT 9 } => 12
           """)
   void eachSolutionHasOneValueHoweverManyRowsItJoins(String pattern, int teams) {
     underManyPlans(
@@ -102,12 +109,98 @@ class EvaluatedOnceTest {
         "{ ?t :kind ?k OPTIONAL { ?t :colour ?c FILTER(RAND() < 0.3) } FILTER(!BOUND(?c)) }",
         "GRAPH ?g { ?t :kind ?k FILTER(RAND() < 0.5) }",
         "OPTIONAL { { ?t :kind ?k FILTER(RAND() < 0.5) } } FILTER(BOUND(?k))",
-        "MINUS { ?t :kind ?k FILTER(RAND() < 0.5) }"
+        "MINUS { ?t :kind ?k FILTER(RAND() < 0.5) }",
+        "{ ?t :kind ?k LATERAL { FILTER(RAND() < 0.5) } }"
       })
   void aTeamThatIsPickedAtRandomComesWhole(String pattern) {
     underManyPlans(
         "SELECT ?t { ?m :in ?t . " + pattern + " }",
         rows -> assertEquals(rows.stream().distinct().count() * MEMBERS, rows.size(), pattern));
+  }
+
+  /** Each pattern gives so many rows, with so many values of ?v among them. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          LATERAL { OPTIONAL { ?t :kind ?k BIND(UUID() AS ?v) } } => 96 => 96
+          LATERAL { ?t :colour ?c OPTIONAL { BIND(UUID() AS ?v) } } => 192 => 96
+          LATERAL { ?t :colour ?c OPTIONAL { BIND(RAND() AS ?w) } OPTIONAL { BIND(BNODE() AS ?v) } } => 192 => 96
+          LATERAL { ?t :colour ?c { ?t :kind ?k BIND(STRUUID() AS ?v) } } => 192 => 96
+          LATERAL { ?t :colour ?c { BIND(UUID() AS ?v) } UNION { ?t :other ?v } } => 192 => 96
+          LATERAL { ?t :colour ?c GRAPH ?g { ?t :kind ?k BIND(UUID() AS ?v) } } => 192 => 96
+          LATERAL { ?t :colour ?c { ?t :kind ?k LATERAL { OPTIONAL { BIND(UUID() AS ?v) } } } } => 192 => 96
+          LATERAL { ?t :colour ?c LATERAL { OPTIONAL { BIND(UUID() AS ?v) } } } => 192 => 192
+          VALUES ?twice { 1 1 } LATERAL { OPTIONAL { BIND(UUID() AS ?v) } } => 192 => 192
+          LATERAL { SELECT ?t ?v { ?t :colour ?c OPTIONAL { BIND(UUID() AS ?v) } } } => 192 => 12
+          LATERAL { SELECT ?t ?v { { SELECT DISTINCT ?v { ?x :kind ?v } } } LIMIT 3 } => 192 => 2
+          LATERAL { SELECT ?t ?v { { SELECT ?v { ?v :kind ?k } ORDER BY RAND() LIMIT 1 } } LIMIT 3 } => 96 => 1
+          """)
+  void aLateralStartsAfreshForEachRowAndItsSubqueriesForEachKey(
+      String pattern, int size, int values) {
+    underManyPlans(
+        "SELECT ?v { ?m :in ?t . " + pattern + " }",
+        rows -> {
+          assertEquals(size, rows.size(), pattern);
+          assertEquals(values, rows.stream().distinct().count(), pattern);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{ SELECT ?v { ?v :kind ?k } ORDER BY RAND() LIMIT 3 }",
+        "{ SELECT ?v { ?v :kind ?k } LIMIT 3 }",
+        "{ SELECT (STRUUID() AS ?v) { VALUES ?n { 1 2 3 } } }",
+        "GRAPH ?g { SELECT ?v { ?v :kind ?k } ORDER BY RAND() LIMIT 3 }",
+        "GRAPH ?g { SELECT (UUID() AS ?v) { ?x :kind ?k FILTER(?x IN (:t0, :t1, :t2)) } }",
+        "{ SELECT ?v ?even { { SELECT ?v { ?v :kind ?k } ORDER BY RAND() LIMIT 3 } } LIMIT 9 }"
+      })
+  void aLateralHasOneSampleForRowsThatBindAVariableAndRowsThatDoNot(String sample) {
+    underManyPlans(
+        "SELECT DISTINCT ?v { ?m :in ?t OPTIONAL { ?t :kind ?even FILTER(?even = :Even) } LATERAL { "
+            + sample
+            + " OPTIONAL { ?v :other ?even } } }",
+        rows -> assertEquals(3, rows.size(), sample));
+  }
+
+  @Test
+  void aMinusInALateralHasOneSampleForAllItsVariables() {
+    underManyPlans(
+        """
+        SELECT DISTINCT ?u { ?m :in ?t LATERAL { { ?u :kind ?k } UNION { ?u :kind ?j } UNION { ?x :other ?y } MINUS {
+          { SELECT ?u ?k ?j { ?u :kind ?k, ?j } ORDER BY RAND() LIMIT 5 } OPTIONAL { ?t :other ?o } } } }""",
+        rows -> assertEquals(TEAMS - 5, rows.size()));
+  }
+
+  @Test
+  void whatFollowsASearchForEachOfSeveralNamesRunsOnce(@TempDir Path folder) {
+    try (TestFederation named = new TestFederation(folder, 1)) {
+      named.insert(
+          0,
+          IntStream.range(0, 100)
+              .mapToObj(i -> TestFederation.quad(0, "d" + i, "label", ""))
+              .map(
+                  it ->
+                      new Quad(
+                          it.subject(),
+                          it.predicate(),
+                          Term.string("oral coated tablet"),
+                          it.graph()))
+              .toList());
+      ParsedQuery parsed =
+          Queries.parse(
+              PREFIX
+                  + """
+                  SELECT DISTINCT ?d { VALUES ?typed { 'oral' 'coated' 'tablet' }
+                    ?d <http://jena.apache.org/text#query> (:label ?typed)
+                    OPTIONAL { SELECT ?d ?l { ?d :label ?l } ORDER BY RAND() LIMIT 5 } FILTER(BOUND(?l)) }""",
+              null);
+      for (int seed = 0; seed < PLANS; seed++) {
+        assertEquals(5, named.select(parsed, new SplittableRandom(seed)).size());
+      }
+    }
   }
 
   @Test
@@ -119,6 +212,15 @@ class EvaluatedOnceTest {
               rows.stream().map(row -> row.getFirst().text().split("-")[0]).distinct().count();
           assertTrue(rows.size() < teams * MEMBERS, "every team came whole");
         });
+  }
+
+  @Test
+  void aStoreDoesNotRunASampleTwiceToFindItsFirstPage() {
+    long before = stores.timesTaken(Shortcut.CUTOFF_IN_STORE);
+    underManyPlans(
+        "SELECT DISTINCT ?c { { SELECT ?c { ?t :colour ?c ; :kind ?k } LIMIT 12 } } ORDER BY ?c LIMIT 2",
+        rows -> assertEquals(2, rows.size()));
+    assertEquals(before, stores.timesTaken(Shortcut.CUTOFF_IN_STORE));
   }
 
   @Test

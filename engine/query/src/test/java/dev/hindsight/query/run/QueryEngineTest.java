@@ -155,19 +155,6 @@ class QueryEngineTest {
   }
 
   @Test
-  void aServiceThatWouldNeedAnOuterValueIsRefused() {
-    insert(0, "a p 1");
-    String outer = PREFIX + "SELECT ?d { ?d :p ?n FILTER EXISTS { SERVICE SILENT :e { ";
-    assertEquals(1, stores.select(outer + "?d :q ?m FILTER(?m > 1) } } }").size());
-    for (String pattern : List.of("?e :q ?m FILTER(?m > ?n)", "SELECT ?d { ?d :q ?m } LIMIT 1")) {
-      assertEquals(
-          ErrorCode.UNSUPPORTED,
-          assertThrows(HindsightException.class, () -> stores.select(outer + pattern + " } } }"))
-              .code());
-    }
-  }
-
-  @Test
   void anExistsOverManyOptionalVariablesIsExactOrRefused() {
     insert(0, "a p 1");
     check(unboundInExists(8), "a");

@@ -8,15 +8,18 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
+import dev.hindsight.operators.Shortcut;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.RunStats;
 import dev.hindsight.query.TestFederation;
 import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.query.plan.Work;
+import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.Queries;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -26,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reports that each lie whole in one of two stores, of which the second has two shards. */
 class WholeStarsTest {
@@ -73,6 +78,29 @@ class WholeStarsTest {
     prove();
 
     assertTrue(check("SELECT ?r ?sex " + STAR + " ORDER BY DESC(?r) LIMIT 3").cells() < 50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT DISTINCT ?r { ?r <urn:x:drug> ?drug FILTER NOT EXISTS { ?r <urn:x:sex> <urn:x:unknown> } }",
+        "SELECT ?r { ?r <urn:x:drug> ?drug OPTIONAL { ?r <urn:x:sex> ?sex FILTER(?sex = <urn:x:unknown>) } FILTER(!BOUND(?sex)) } GROUP BY ?r"
+      })
+  void aSharedSubjectThatAnotherStoreRulesOutSetsNoThreshold(String rows) {
+    for (int store = 0; store < 2; store++) {
+      for (int late = 0; late < 4; late++) {
+        String report = "z" + store + late;
+        stores.insert(store, List.of(quad(store, report, "drug", "d0")));
+        stores.insert(1 - store, List.of(quad(1 - store, report, "sex", "unknown")));
+      }
+    }
+    ParsedQuery page = Queries.parse(rows + " ORDER BY DESC(?r) LIMIT 1", null);
+    for (int seed = 0; seed < 60; seed++) {
+      assertEquals(
+          List.of(List.of(Term.iri("urn:x:r99"))), stores.select(page, new SplittableRandom(seed)));
+    }
+    assertTrue(stores.timesTaken(Shortcut.CUTOFF_IN_STORE) > 0);
+    assertTrue(stores.timesTaken(Shortcut.SHARED_SUBJECTS) > 0);
   }
 
   @Test

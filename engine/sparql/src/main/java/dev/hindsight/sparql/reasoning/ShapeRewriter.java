@@ -4,6 +4,7 @@ import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.algebra.Volatility;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.util.ArrayList;
@@ -37,8 +38,7 @@ final class ShapeRewriter {
             case Algebra.Window it -> it.offset() == 0 && it.limit() <= 1;
             default -> ignoresRepeats;
           };
-      return ignoringRepeats(
-          ignores && operator.expressions().stream().allMatch(Expression::isDeterministic));
+      return ignoringRepeats(ignores && !new Volatility().drawsForEachRow(operator));
     }
   }
 

@@ -697,12 +697,13 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   }
 
   @Test
-  void aSearchsLimitIsTreatedAsAnyOtherLimitInsideExists() {
-    hold("");
-    String query = "SELECT ?s { VALUES ?s { :a } FILTER EXISTS { SERVICE <E> { %s } } }";
-    assertEquals(
-        problem(query.formatted("SELECT ?s { ?s :label 'a' } LIMIT 2")),
-        problem(query.formatted("?s <http://jena.apache.org/text#query> ('a' 2)")));
+  void aLimitInsideExistsCountsTheRowsOfOneOuterValue() {
+    hold(":a :label 1 . :b :label 2 . :b <http://jena.apache.org/text#query> ('a' 2) .");
+    String query = "SELECT ?s { VALUES ?s { :a :b :c } FILTER EXISTS { SERVICE <E> { %s } } }";
+    assertEquals(2, rows(query.formatted("SELECT ?s { ?s :label ?l } LIMIT 1")).size());
+    answers =
+        text -> text.contains("> <http://jena.apache.org/text#query>") ? evaluate(text) : null;
+    assertEquals(1, rows(query.formatted("?s <http://jena.apache.org/text#query> ('a' 2)")).size());
   }
 
   @ParameterizedTest
