@@ -31,7 +31,10 @@ final class FollowingBackups {
     this.network = network;
   }
 
-  /** Takes a request's {@link ChangeStream#BACKUP}. It does not wait. */
+  /**
+   * Takes a request's {@link ChangeStream#BACKUP}. It does not wait. A mark can cost the rollback
+   * states of every store on a node, so only a reader of all stores leaves one.
+   */
   void hear(@Nullable String name, Range range) {
     if (name == null) {
       return;
@@ -41,7 +44,7 @@ final class FollowingBackups {
           ErrorCode.BAD_REQUEST, ChangeStream.BACKUP + " must be 16 hexadecimal digits");
     }
     long backup = HexFormat.fromHexDigitsToLong(name);
-    if (network.level() < Release.THIRD_LEVEL || !isDue(backup)) {
+    if (!range.readsAll() || network.level() < Release.THIRD_LEVEL || !isDue(backup)) {
       return;
     }
     ReplicaRequest note =

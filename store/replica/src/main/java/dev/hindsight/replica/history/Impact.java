@@ -31,6 +31,8 @@ public enum Impact {
   /** It changed too little to be a bulk write. */
   MINOR,
 
+  /** It replaced a graph or a store, and changed something, but as little. */
+  SMALL,
   /** Not all of its store's shards have told what it changed. */
   UNSURE,
 
@@ -40,13 +42,16 @@ public enum Impact {
   private static final Pattern COUNT =
       Pattern.compile("changed-(\\d{1,10})-(\\d{1,10})-(\\d{1,10})");
 
+  /** The mark of a write that has replaced a graph or a store. */
+  private static final String REPLACED = "replaced";
+
   /** The name of the empty file that marks a kept state. One with no mark is {@link #BULK}. */
   public String mark() {
     return name().toLowerCase(Locale.ROOT);
   }
 
   static Impact marked(Predicate<String> hasFile) {
-    return Stream.of(UNSURE, MINOR)
+    return Stream.of(UNSURE, MINOR, SMALL)
         .filter(each -> hasFile.test(each.mark()))
         .findFirst()
         .orElse(BULK);
@@ -67,14 +72,17 @@ public enum Impact {
     if (changed >= Write.LEAST_BULK_QUADS) {
       return BULK;
     }
-    return keys == Shard.KEY_COUNT ? MINOR : UNSURE;
+    if (keys != Shard.KEY_COUNT) {
+      return UNSURE;
+    }
+    return changed > 0 && marks.contains(REPLACED) ? SMALL : MINOR;
   }
 
   /**
-   * Compares a shard before and after a change, until enough has been found, and gives the mark
-   * with that count. It blocks.
+   * Compares a shard before and after a change, until enough has been found, and gives the marks
+   * that say so, with the count last. It blocks.
    */
-  static String measure(
+  static List<String> measure(
       Shard shard,
       ShardChange change,
       BulkMark mark,
@@ -82,28 +90,23 @@ public enum Impact {
       ShardView after,
       BooleanSupplier stopped)
       throws IOException {
-    // A replacement is a bulk write, however little it changes.
-    int enough =
-        change.clearedGraphs().isEmpty() && mark.replaced() == null ? Write.LEAST_BULK_QUADS : 1;
-    Difference difference = new Difference(before, after, enough, stopped);
-    boolean isPlain = outnumbers(change, before, enough);
+    Difference difference = new Difference(before, after, stopped);
+    boolean isPlain = outnumbers(change, before);
     if (!isPlain) {
       difference.compare(change);
     }
     if (stopped.getAsBoolean()) {
       throw new InterruptedIOException("the replica is stopping");
     }
-    int changed = difference.changed.size();
-    return "changed-"
-        + shard.fromKey()
-        + "-"
-        + shard.toKey()
-        + "-"
-        + (!isPlain && changed < enough ? changed : Write.LEAST_BULK_QUADS);
+    int changed = isPlain ? Write.LEAST_BULK_QUADS : difference.changed.size();
+    String count = "changed-" + shard.fromKey() + "-" + shard.toKey() + "-" + changed;
+    return change.clearedGraphs().isEmpty() && mark.replaced() == null
+        ? List.of(count)
+        : List.of(REPLACED, count);
   }
 
-  /** Whether its first file has so many more quads than the shard had, as a first load has. */
-  private static boolean outnumbers(ShardChange change, ShardView before, int more)
+  /** Whether its first file has a bulk more quads than the shard had, as a first load has. */
+  private static boolean outnumbers(ShardChange change, ShardView before)
       throws IOException {
     if (change.addedSegments().isEmpty()) {
       return false;
@@ -111,7 +114,7 @@ public enum Impact {
     List<Term> all = List.of(ShardChange.EVERY_GRAPH);
     try (ShardView segment = FrozenSegments.ofFile(change.addedSegments().getFirst())) {
       ShardView.Cursor quads = QuadScan.seek(segment, all);
-      long needed = QuadScan.seek(before, all).estimate() + more;
+      long needed = QuadScan.seek(before, all).estimate() + Write.LEAST_BULK_QUADS;
       return quads.estimate() >= needed && quads.skipAll() >= needed;
     }
   }
@@ -124,13 +127,11 @@ public enum Impact {
     final Set<Changed> changed = new HashSet<>();
     private final Finder before;
     private final Finder after;
-    private final int enough;
     private final BooleanSupplier stopped;
 
-    Difference(ShardView before, ShardView after, int enough, BooleanSupplier stopped) {
+    Difference(ShardView before, ShardView after, BooleanSupplier stopped) {
       this.before = new Finder(before);
       this.after = new Finder(after);
-      this.enough = enough;
       this.stopped = stopped;
     }
 
@@ -170,7 +171,7 @@ public enum Impact {
     }
 
     private boolean goesOn() {
-      return changed.size() < enough && !stopped.getAsBoolean();
+      return changed.size() < Write.LEAST_BULK_QUADS && !stopped.getAsBoolean();
     }
   }
 

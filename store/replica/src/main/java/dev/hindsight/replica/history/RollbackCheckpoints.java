@@ -73,6 +73,11 @@ public final class RollbackCheckpoints {
   private static final String MANIFEST = FrozenSegments.MANIFEST;
   private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
 
+  /** The order in which states give way. */
+  private static final Comparator<State> LEAST_FIRST =
+      Comparator.<State, Boolean>comparing(state -> state.impact != Impact.MINOR)
+          .thenComparing(state -> state.impact != Impact.SMALL);
+
   private record State(Path path, long from, long to, Impact impact) {
     @Override
     public String toString() {
@@ -162,13 +167,15 @@ public final class RollbackCheckpoints {
   }
 
   /** Notes what {@link Impact#measure} gave for a commit. That may be enough to rate it. */
-  synchronized void measured(long commit, String count) throws IOException {
+  synchronized void measured(long commit, List<String> marks) throws IOException {
     for (State state : states()) {
       if (state.to == commit - 1) {
-        Files.write(state.path.resolve(count), new byte[0]);
+        for (String mark : marks) {
+ Files.write(state.path.resolve(mark), new byte[0]);
+}
       }
     }
-    rate(commit, Impact.ofCounts(Set.of(count)));
+    rate(commit, Impact.ofCounts(Set.copyOf(marks)));
   }
 
   /** By the commit that followed it, the names of each state's marks. */
@@ -410,7 +417,7 @@ public final class RollbackCheckpoints {
       fittedNanos = now;
       spareNanos = now;
     }
-    states.sort(Comparator.comparing(state -> state.impact != Impact.MINOR));
+    states.sort(LEAST_FIRST);
     while (!states.isEmpty()
         && crowd(states, freeBytes.getAsLong(), diskBytes)
         && (states.getFirst().impact == Impact.MINOR
@@ -424,7 +431,7 @@ public final class RollbackCheckpoints {
    */
   synchronized void shedWhile(LongPredicate tooMany) throws IOException {
     List<State> states = states();
-    states.sort(Comparator.comparing(state -> state.impact != Impact.MINOR));
+    states.sort(LEAST_FIRST);
     // The bytes are not counted while half of the disk is free.
     while (tooMany.test(OWN_BYTES.getOrDefault(folder, 0L)) && !states.isEmpty()) {
       LOG.warn(

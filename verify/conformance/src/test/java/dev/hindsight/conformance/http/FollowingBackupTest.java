@@ -34,6 +34,21 @@ class FollowingBackupTest extends OnTwoClusters {
   }
 
   @Test
+  void aReaderOfSomeStoresLeavesNoMark() {
+    Client root = first.gateway("root", List.of(), List.of()).token("root");
+    write(root, 1).ok();
+    Client reader =
+        new Client(root.url(), List.of())
+            .token(root.issue("{\"name\": \"r\", \"read\": [\"a\"]}"));
+
+    reader.with("Hindsight-Backup", "1".repeat(16)).get("/changes?since=0").ok();
+    root.with("Hindsight-Backup", "2".repeat(16)).get("/changes?since=0").ok();
+    SmallCluster.await(() -> marks().stream().filter(name -> name.contains("2222")).count() >= 2);
+
+    assertEquals(List.of(), marks().stream().filter(name -> name.contains("1111")).toList());
+  }
+
+  @Test
   void aMalformedNameIsRefused() {
     assertEquals(400, primary.with("Hindsight-Backup", "../x").get("/changes?since=0").status());
   }
