@@ -138,6 +138,10 @@ record DateForm(Pattern pattern) implements UnaryOperator<String> {
       return at(VERSION, match.start()).findAny().isPresent();
     }
 
+    boolean isDottedAndUnpadded() {
+      return text().matches("([1-9]\\d?\\.){2}\\d+");
+    }
+
     boolean hasGaps() {
       return !NUMBER.matcher(text()).matches();
     }

@@ -89,8 +89,16 @@ final class NameDates {
     }
     boolean unmistakable = dates.stream().anyMatch(Date::isUnmistakable);
     boolean recent = dates.stream().allMatch(date -> Math.abs(date.number("y") - 2025) <= 15);
-    boolean mayBeVersions = dates.stream().allMatch(Date::mayBeAVersion);
+    boolean mayBeVersions = dates.stream().allMatch(Date::mayBeAVersion) || countUpAsVersions(asWritten);
     return Verdict.of(unmistakable || recent, !mayBeVersions && (unmistakable || areClose(dates)));
+  }
+
+  /** As 12.6.2025 and 13.1.2025 do: no major number is skipped, and the years never fall. */
+  private static boolean countUpAsVersions(List<Date> asWritten) {
+    return asWritten.stream().allMatch(Date::isDottedAndUnpadded)
+        && eachStep(
+            asWritten,
+            (last, date) -> step(last, date, date.first()) <= 1 && step(last, date, "y") >= 0);
   }
 
   /** A number before a year may be a counter. The reading that leaves no gaps is the one meant. */

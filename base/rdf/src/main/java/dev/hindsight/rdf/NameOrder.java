@@ -1,5 +1,6 @@
 package dev.hindsight.rdf;
 
+import java.util.IntSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,6 +27,8 @@ public final class NameOrder {
   private static final Pattern VERSION =
       Pattern.compile("(?<![\\d.])\\d+\\.(\\d+0|\\d+\\.\\d+)(?!\\.?\\d)");
 
+  private static final Pattern FRACTION = Pattern.compile("(?<=\\d\\.)\\d+");
+
   static final Comparator<String> BY_NUMBERS =
       Comparator.comparing(NameOrder::key).thenComparing(Comparator.naturalOrder());
 
@@ -46,9 +49,19 @@ public final class NameOrder {
     return outcomes == 1 ? orders.getFirst() : Optional.empty();
   }
 
-  /** Whether the names tell no order at all, so that any in which they are listed may be meant. */
-  public static boolean isOpen(List<String> names) {
-    return orders(names).stream().allMatch(Optional::isEmpty);
+  /**
+   * Whether names that have no order of their own are likely to be in order as text. That takes
+   * fractions such as 7.125 and 7.5, between which a counter would have skipped too much.
+   */
+  public static boolean areFractions(List<String> names) {
+    IntSummaryStatistics digits =
+        names.stream()
+            .flatMap(name -> FRACTION.matcher(name).results())
+            .mapToInt(fraction -> fraction.group().length())
+            .summaryStatistics();
+    return digits.getCount() == names.size()
+        && digits.getMax() - digits.getMin() > 1
+        && orders(names).stream().allMatch(Optional::isEmpty);
   }
 
   /** One for each way in which the names can be read. It is empty if that way gives none. */

@@ -101,6 +101,8 @@ class NameOrderTest {
         "25-11-05; 25-12-01",
         "2026-01-05_10-09; 2026-01-05_11-02",
         "v30.12.2025; v02.01.2026",
+        "drugs-15.11.2025; drugs-15.12.2025; drugs-15.1.2026",
+        "drugs-13.1.2025; drugs-20.1.2025; drugs-3.2.2025",
         "v2_30.12.2025; v2_2.1.2026",
         "001_12-30; 002_01-02",
         "01_Nov; 02_Dec; 03_Jan",
@@ -163,6 +165,10 @@ class NameOrderTest {
         "2025/26-11; 2025/02-12",
         "2025_30-12; 2026_15-01; 2026_02-02",
         "v12.6.2025; v12.7.2025; v13.1.2025",
+        "drugs-12.6.2025; drugs-13.1.2025",
+        "12.6.2025; 12.7.2025; 13.1.2025",
+        "1.11; 1.9",
+        "10a; 9b",
         "release-12_6_2025; release-13_1_2025",
         "06-15_2024; 06-10_2025",
         "23-06_2025-08-11; 01-07_2025-08-10",
@@ -170,7 +176,7 @@ class NameOrderTest {
       })
   void twoLikelyOrdersAreNone(String series) {
     assertTrue(NameOrder.of(names("", series)).isEmpty());
-    assertFalse(NameOrder.isOpen(names("", series)));
+    assertFalse(NameOrder.areFractions(names("", series)));
   }
 
   @Test
