@@ -89,7 +89,8 @@ final class NameDates {
     }
     boolean unmistakable = dates.stream().anyMatch(Date::isUnmistakable);
     boolean recent = dates.stream().allMatch(date -> Math.abs(date.number("y") - 2025) <= 15);
-    boolean mayBeVersions = dates.stream().allMatch(Date::mayBeAVersion) || countUpAsVersions(asWritten);
+    boolean mayBeVersions =
+        dates.stream().allMatch(Date::mayBeAVersion) || countUpAsVersions(asWritten);
     return Verdict.of(unmistakable || recent, !mayBeVersions && (unmistakable || areClose(dates)));
   }
 

@@ -1,10 +1,10 @@
 package dev.hindsight.rdf;
 
-import java.util.IntSummaryStatistics;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

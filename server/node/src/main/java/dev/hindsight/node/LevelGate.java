@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * <p>The folder's file {@code level} is written before any file of that level. A node that was down
  * when the level rose has no such note, so the ledger's members are asked too.
  */
-record LevelGate(Path folder, String cluster, NettyNetwork network, long answerMillis) {
+public record LevelGate(Path folder, String cluster, NettyNetwork network, long answerMillis) {
   private static final Logger LOG = LoggerFactory.getLogger(LevelGate.class);
   private static final SealedFile NOTE = new SealedFile("hindsight-level", 1);
   private static final long ANSWER_MILLIS = 2_000;
@@ -96,7 +96,7 @@ record LevelGate(Path folder, String cluster, NettyNetwork network, long answerM
   private void note(int level) {
     if (level > Math.max(Release.FIRST_LEVEL, noted())) {
       try {
-        NOTE.write(file(), out -> out.string(cluster).number(level));
+        NOTE.write(fileIn(folder), out -> out.string(cluster).number(level));
       } catch (IOException failure) {
         // A full disk must not stop the node. Each file still has its own format's number.
         LOG.warn("Level {} could not be noted: {}", level, failure.toString());
@@ -104,17 +104,21 @@ record LevelGate(Path folder, String cluster, NettyNetwork network, long answerM
     }
   }
 
-  /** 0 if the note is missing, damaged or another cluster's. */
   private int noted() {
+    return notedIn(folder, cluster);
+  }
+
+  /** The level that a node has noted. 0 if the note is missing, damaged or another cluster's. */
+  public static int notedIn(Path folder, String cluster) {
     try {
-      Decoder in = NOTE.read(file());
+      Decoder in = NOTE.read(fileIn(folder));
       return in.string().equals(cluster) ? in.natural() : 0;
     } catch (IOException _) {
       return 0;
     }
   }
 
-  private Path file() {
+  private static Path fileIn(Path folder) {
     return folder.resolve("level");
   }
 }

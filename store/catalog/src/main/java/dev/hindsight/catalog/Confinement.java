@@ -12,6 +12,22 @@ public record Confinement(List<String> stores) {
 
   private static final String SETTING = ShardingSettings.PREFIX + "no-copy";
 
+  private static final String INHERITED = Standby.SETTING + "/no-copy/";
+
+  /** Of the setting which says that a standby lists a store only because its primary does. */
+  public static String inheritedKey(String store) {
+    return INHERITED + store;
+  }
+
+  /** The stores that have that setting. */
+  public static List<String> inheritedIn(Catalog catalog) {
+    return catalog.layout().stores().stream()
+        .map(Store::name)
+        .filter(name -> catalog.settings().containsKey(inheritedKey(name)))
+        .distinct()
+        .toList();
+  }
+
   /** With those that the ledger lists at a snapshot. */
   public Confinement asOf(Catalog catalog) {
     String listed = catalog.settings().get(SETTING);

@@ -203,7 +203,8 @@ class HistoryHandoverTest {
   void norDoSmallReplacementsWhoseOwnStatesOutlastIdleOnes() throws IOException {
     long small = 0;
     for (int night = 1; night <= 6; night++) {
-      small = cluster.write(Write.of(List.of(RIGHT), List.of(), quads(RIGHT, night, 2_500 + night)));
+      small =
+          cluster.write(Write.of(List.of(RIGHT), List.of(), quads(RIGHT, night, 2_500 + night)));
     }
     for (int idle = 0; idle <= RollbackCheckpoints.MOST_LESSER; idle++) {
       cluster.write(Write.of(List.of(RIGHT), List.of(), quads(RIGHT, 6, 2_506)));

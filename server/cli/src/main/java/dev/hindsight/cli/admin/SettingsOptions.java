@@ -1,9 +1,11 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.cli.local.AdminClient;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
@@ -100,6 +102,13 @@ final class SettingsOptions {
     }
   }
 
+  /** Refuses an option with which an earlier release could not read the configuration. */
+  void requireKnownAt(int level) {
+    Usage.require(
+        tableMemory == null || level >= Release.THIRD_LEVEL,
+        "--table-memory needs level 3, since 0.5.0 could not read it; finish the upgrade with 'hindsight cluster upgrade --finish'");
+  }
+
   Settings over(Settings former) {
     return over(former, policy.over(former.policy()));
   }
@@ -113,9 +122,18 @@ final class SettingsOptions {
   ClusterConfig publishedOver(ClusterConfig present, Reconfiguration reconfiguration)
       throws IOException {
     Settings former = present.settings();
+    requireKnownAt(reconfiguration.catalog().level());
     Policy trusted = reconfiguration.publish(policy, former.policy());
     List<String> confined = PolicyOptions.replacing(reconfiguration.confinement().stores(), noCopy);
     if (noCopy != null) {
+      // From now on the list is the operator's own, and no primary takes a store off it.
+      for (String store : Confinement.inheritedIn(reconfiguration.catalog())) {
+        Fiber.await(
+            reconfiguration
+                .operator()
+                .ledger()
+                .amend(new Change.Setting(Confinement.inheritedKey(store), "")));
+      }
       Fiber.await(reconfiguration.operator().ledger().amend(new Confinement(confined).asSetting()));
       reconfiguration.alertPlanners();
     }

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.cli.client.GatewayOptions;
 import dev.hindsight.cli.client.Progress;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.node.LevelGate;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +83,15 @@ final class UpCommand implements Callable<Integer> {
         nodePort);
   }
 
+  /** The highest that its nodes have on their disks, unless none has ever run. */
+  private static OptionalInt notedLevel(LocalCluster cluster) {
+    return cluster.names().stream()
+        .map(name -> cluster.process(name).folder())
+        .filter(Files::exists)
+        .mapToInt(node -> LevelGate.notedIn(node, cluster.config().id()))
+        .max();
+  }
+
   private LocalCluster reopen() throws IOException {
     LocalCluster cluster = folder.open();
     cluster.requireLocal();
@@ -96,6 +108,7 @@ final class UpCommand implements Callable<Integer> {
           !(moves || settings.needRestart(config.settings()))
               || cluster.names().stream().allMatch(name -> cluster.process(name).find().isEmpty()),
           "run 'cluster down' before changing the cluster's ports or settings");
+      notedLevel(cluster).ifPresent(settings::requireKnownAt);
       cluster.reconfigure(edit);
     }
     List<String> unused =

@@ -80,7 +80,8 @@ final class PatchOrder {
   private static Stream<Path> sorted(List<Path> series) {
     List<String> names = series.stream().map(PatchOrder::lowerCase).toList();
     Optional<Comparator<String>> order = NameOrder.of(names);
-    Usage.require(order.isPresent() || NameOrder.areFractions(names), "the list: " + NameOrder.UNCLEAR);
+    Usage.require(
+        order.isPresent() || NameOrder.areFractions(names), "the list: " + NameOrder.UNCLEAR);
     return order
         .map(byName -> series.stream().sorted(Comparator.comparing(PatchOrder::lowerCase, byName)))
         .orElseGet(series::stream);

@@ -78,7 +78,13 @@ class PatchOrderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1.11 1.9", "drugs-12.6.2025 drugs-13.1.2025", "01-02 12-30", "feb/1 jan/1", "v12.6.2025 v13.1.2025"})
+  @CsvSource({
+    "1.11 1.9",
+    "drugs-12.6.2025 drugs-13.1.2025",
+    "01-02 12-30",
+    "feb/1 jan/1",
+    "v12.6.2025 v13.1.2025"
+  })
   void aWildcardWhoseNamesMayMisleadIsRefused(String listed) {
     assertThrows(RuntimeException.class, () -> PatchOrder.of(patches(listed)));
   }

@@ -106,8 +106,7 @@ public enum Impact {
   }
 
   /** Whether its first file has a bulk more quads than the shard had, as a first load has. */
-  private static boolean outnumbers(ShardChange change, ShardView before)
-      throws IOException {
+  private static boolean outnumbers(ShardChange change, ShardView before) throws IOException {
     if (change.addedSegments().isEmpty()) {
       return false;
     }

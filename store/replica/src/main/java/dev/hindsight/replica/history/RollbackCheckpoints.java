@@ -171,8 +171,8 @@ public final class RollbackCheckpoints {
     for (State state : states()) {
       if (state.to == commit - 1) {
         for (String mark : marks) {
- Files.write(state.path.resolve(mark), new byte[0]);
-}
+          Files.write(state.path.resolve(mark), new byte[0]);
+        }
       }
     }
     rate(commit, Impact.ofCounts(Set.copyOf(marks)));

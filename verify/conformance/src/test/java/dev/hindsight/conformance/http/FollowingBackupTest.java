@@ -38,8 +38,7 @@ class FollowingBackupTest extends OnTwoClusters {
     Client root = first.gateway("root", List.of(), List.of()).token("root");
     write(root, 1).ok();
     Client reader =
-        new Client(root.url(), List.of())
-            .token(root.issue("{\"name\": \"r\", \"read\": [\"a\"]}"));
+        new Client(root.url(), List.of()).token(root.issue("{\"name\": \"r\", \"read\": [\"a\"]}"));
 
     reader.with("Hindsight-Backup", "1".repeat(16)).get("/changes?since=0").ok();
     root.with("Hindsight-Backup", "2".repeat(16)).get("/changes?since=0").ok();
