@@ -34,7 +34,7 @@ public enum ForeignFormat {
   /** Enough to reach past a licence in comments. */
   static final int START_BYTES = 8 << 10;
 
-  private static final String MARK_AND_COMMENTS = "(?:\\xEF\\xBB\\xBF)?+(?:\\s++|#[^\\r\\n]*+)*+";
+  static final String MARK_AND_COMMENTS = "(?:\\xEF\\xBB\\xBF)?+(?:\\s++|#[^\\r\\n]*+)*+";
 
   private static final class Advice {
     static final String UNPACK = "unpack it first";

@@ -5,6 +5,7 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermTable;
+import dev.hindsight.core.Terms;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,9 +35,13 @@ public final class QuadDifference implements AutoCloseable {
   private static final long LEAST_TABLE_BYTES = 4 << 20;
   private static final long MOST_TABLE_BYTES = 128 << 20;
 
-  /** The tables of all threads take one part in so many of the process's memory. Blanks, too. */
+  /** The tables of all threads take one part in so many of the process's memory. */
   private static final int MEMORY_SHARE = 6;
 
+  /** Blank nodes are matched once the tables have gone, in so many times their memory. */
+  private static final int BLANK_SHARES = 3;
+
+  private static final QuadSink NOWHERE = (_, _, _, _) -> {};
   private static final int SAMPLE_QUADS = 20_000;
 
   /** Takes one thread's part of a difference. */
@@ -59,6 +65,7 @@ public final class QuadDifference implements AutoCloseable {
   private final List<QuadPartitions> wanted;
   private final long mostTableBytes;
   private final List<QuadPartitions> stored = new ArrayList<>();
+  private long unmatchedQuads;
 
   /**
    * @param threads so many may give the wanted quads
@@ -99,6 +106,11 @@ public final class QuadDifference implements AutoCloseable {
     return wanted.stream().mapToLong(QuadPartitions::quads).sum();
   }
 
+  /** How many different quads are wanted. It reads them all, on this thread. */
+  public long distinct() {
+    return run(List.of(new Sinks(NOWHERE, NOWHERE)), false, Runnable::run, () -> {}).wanted;
+  }
+
   public void forgetStored() {
     stored.forEach(QuadPartitions::close);
     stored.clear();
@@ -112,17 +124,19 @@ public final class QuadDifference implements AutoCloseable {
 
   /** About what share of the larger side is in both, judging by some of the subjects. */
   public double overlap() {
-    boolean mayMatch = bytesToMatchBlanks() > 0;
+    boolean mayMatch = mayMatchBlanks();
     // By side, the quads that differ, and those that may yet turn out not to.
     long[] differing = new long[2];
     long[] undecided = new long[2];
     IntFunction<QuadSink> counter =
         side ->
             (subject, _, object, graph) ->
-                (mayMatch && BlankMatching.concerns(subject, object, graph) ? undecided : differing)
+                (mayMatch && BlankComponents.concerns(subject, object, graph)
+                        ? undecided
+                        : differing)
                     [side]++;
     long sampled = 0;
-    try (Join join = new Join(new Sinks(counter.apply(0), counter.apply(1)), 1)) {
+    try (Join join = new Join(new Sinks(counter.apply(0), counter.apply(1)), false, 1)) {
       for (int index = 0; index < QuadPartitions.COUNT && sampled < SAMPLE_QUADS; index++) {
         sampled += join.compare(index).wanted;
       }
@@ -132,13 +146,16 @@ public final class QuadDifference implements AutoCloseable {
     return larger == 0 ? 1 : (double) common / (double) larger;
   }
 
-  /** Zero if they are not to be matched. */
-  private long bytesToMatchBlanks() {
-    long ofWanted = wanted.stream().mapToLong(QuadPartitions::bytesToMatchBlanks).sum();
-    long ofStored = stored.stream().mapToLong(QuadPartitions::bytesToMatchBlanks).sum();
-    return matchesBlanks && ofWanted > 0 && ofStored > 0 && ofWanted + ofStored <= share()
-        ? ofWanted + ofStored
-        : 0;
+  /** Whether stored blank nodes may take the place of wanted ones. */
+  public boolean mayMatchBlanks() {
+    return matchesBlanks
+        && wanted.stream().anyMatch(QuadPartitions::hasBlanks)
+        && stored.stream().anyMatch(QuadPartitions::hasBlanks);
+  }
+
+  /** How many wanted quads the last draining gave new blank nodes for lack of memory. */
+  public long unmatchedQuads() {
+    return unmatchedQuads;
   }
 
   /**
@@ -148,27 +165,85 @@ public final class QuadDifference implements AutoCloseable {
    * @param check is called often, and throws to stop it
    */
   public Counts drain(List<Sinks> sinks, Executor threads, Runnable check) {
-    long blankBytes = bytesToMatchBlanks();
-    if (blankBytes == 0) {
-      return run(sinks, threads, check);
+    return drain(sinks, false, threads, check);
+  }
+
+  /**
+   * Hands over all the wanted quads as added, and none as deleted. Blank nodes that match stored
+   * ones have the labels of those.
+   */
+  public long drainWanted(List<QuadSink> sinks, Executor threads, Runnable check) {
+    if (!mayMatchBlanks()) {
+      forgetStored();
     }
-    try (MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
-      memory.resizePatiently(blankBytes);
-      BlankMatching blanks = new BlankMatching();
-      Counts all = run(sinks.stream().map(blanks::before).toList(), threads, check);
-      long matched = blanks.drainUnmatched(sinks.getFirst());
+    return drain(
+            sinks.stream().map(sink -> new Sinks(NOWHERE, sink)).toList(), true, threads, check)
+        .wanted;
+  }
+
+  private Counts drain(List<Sinks> sinks, boolean whole, Executor threads, Runnable check) {
+    unmatchedQuads = 0;
+    if (!mayMatchBlanks()) {
+      return run(sinks, whole, threads, check);
+    }
+    try (BlankComponents old = new BlankComponents(scratch);
+        BlankComponents fresh = new BlankComponents(scratch)) {
+      List<Sinks> holding =
+          sinks.stream()
+              .map(next -> new Sinks(blanksTo(old, next.deleted), blanksTo(fresh, next.added)))
+              .toList();
+      Counts all = run(holding, whole, threads, check);
+      Sinks first = sinks.getFirst();
+      long matched = match(old, fresh, first, whole ? first.added : NOWHERE, check);
       return all.plus(new Counts(0, -matched, -matched));
     }
   }
 
-  private Counts run(List<Sinks> sinks, Executor threads, Runnable check) {
+  private static QuadSink blanksTo(QuadSink blanks, QuadSink others) {
+    return (subject, predicate, object, graph) ->
+        (BlankComponents.concerns(subject, object, graph) ? blanks : others)
+            .accept(subject, predicate, object, graph);
+  }
+
+  /** Does for each partition what {@link BlankMatching#drain} does. */
+  private long match(
+      BlankComponents old, BlankComponents fresh, Sinks sinks, QuadSink kept, Runnable check) {
+    long mostBytes = BLANK_SHARES * share();
+    boolean grouped = old.group(mostBytes, check) && fresh.group(mostBytes, check);
+    QuadPartitions before = old.partitions();
+    QuadPartitions after = fresh.partitions();
+    long matched = 0;
+    for (int index = 0; index < QuadPartitions.COUNT; index++) {
+      check.run();
+      long bytes =
+          BlankMatching.bytesFor(
+              before.quads(index) + after.quads(index),
+              before.termBytes(index) + after.termBytes(index));
+      if (!grouped || bytes > mostBytes) {
+        before.pass(index, sinks.deleted);
+        after.pass(index, sinks.added);
+        unmatchedQuads += after.quads(index);
+      } else if (bytes > 0) {
+        try (MemoryAccount.Holding memory = MemoryAccount.PROCESS.open()) {
+          memory.resizePatiently(bytes);
+          BlankMatching blanks = new BlankMatching();
+          before.pass(index, blanks.stored());
+          after.pass(index, blanks.wanted());
+          matched += blanks.drain(sinks, kept, check);
+        }
+      }
+    }
+    return matched;
+  }
+
+  private Counts run(List<Sinks> sinks, boolean whole, Executor threads, Runnable check) {
     AtomicInteger next = new AtomicInteger();
     List<CompletableFuture<Counts>> parts =
         sinks.stream()
             .map(
                 own ->
                     CompletableFuture.supplyAsync(
-                        () -> work(own, sinks.size(), next, check), threads))
+                        () -> work(own, whole, sinks.size(), next, check), threads))
             .toList();
     try {
       // It waits for all, also if one fails.
@@ -179,9 +254,9 @@ public final class QuadDifference implements AutoCloseable {
     return parts.stream().map(CompletableFuture::join).reduce(Counts.NONE, Counts::plus);
   }
 
-  private Counts work(Sinks sinks, int threads, AtomicInteger next, Runnable check) {
+  private Counts work(Sinks sinks, boolean whole, int threads, AtomicInteger next, Runnable check) {
     Counts counts = Counts.NONE;
-    try (Join join = new Join(sinks, threads)) {
+    try (Join join = new Join(sinks, whole, threads)) {
       for (int index; (index = next.getAndIncrement()) < QuadPartitions.COUNT; ) {
         check.run();
         counts = counts.plus(join.compare(index));
@@ -195,6 +270,7 @@ public final class QuadDifference implements AutoCloseable {
   /** Puts the rows of one pass into a table, in batches whose cache misses overlap. */
   private static final class Interning implements QuadPartitions.Rows {
     private final TermTable table;
+    private final LongConsumer growing;
     private final int pass;
     private final int passes;
     private final @Nullable BitSet found;
@@ -203,9 +279,11 @@ public final class QuadDifference implements AutoCloseable {
     private final int[] ids = new int[QuadPartitions.BATCH_ROWS];
 
     /**
+     * @param growing hears how many bytes the table is about to take
      * @param found if it is not null, it is given the rows' ids
      */
-    Interning(TermTable table, int pass, int passes, @Nullable BitSet found) {
+    Interning(TermTable table, LongConsumer growing, int pass, int passes, @Nullable BitSet found) {
+      this.growing = growing;
       this.table = table;
       this.pass = pass;
       this.passes = passes;
@@ -223,7 +301,11 @@ public final class QuadDifference implements AutoCloseable {
       table.warm(hashes, size, ids);
       for (int at = 0; at < size; at++) {
         int start = bounds[taken[at]];
-        int id = table.intern(hashes[at], bytes, start, bounds[taken[at] + 1] - start);
+        int length = bounds[taken[at] + 1] - start;
+        if (!table.hasRoom(1, length) && table.find(bytes, start, length) == Terms.UNBOUND) {
+          growing.accept(table.bytesToGrow(1, length));
+        }
+        int id = table.intern(hashes[at], bytes, start, length);
         if (found != null) {
           found.set(id);
         }
@@ -234,11 +316,17 @@ public final class QuadDifference implements AutoCloseable {
   /** Compares partitions, on one thread. */
   private final class Join implements AutoCloseable {
     private final Sinks sinks;
+    private final boolean whole;
     private final long tableBytes;
     private final QuadRows rows = new QuadRows();
     private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
+    private long bufferBytes;
 
-    Join(Sinks sinks, int threads) {
+    /**
+     * @param whole whether the wanted quads that are stored count as added too
+     */
+    Join(Sinks sinks, boolean whole, int threads) {
+      this.whole = whole;
       this.sinks = sinks;
       tableBytes = Math.min(mostTableBytes, Math.max(LEAST_TABLE_BYTES, share() / threads));
     }
@@ -248,11 +336,20 @@ public final class QuadDifference implements AutoCloseable {
       long quads = ofLargerSide(each -> each.quads(index));
       long bytes = ofLargerSide(each -> each.termBytes(index));
       int passes = (int) Math.max(1, Math.ceilDiv(bytes + ROW_OVERHEAD_BYTES * quads, tableBytes));
+      bufferBytes =
+          Stream.concat(wanted.stream(), stored.stream())
+              .mapToLong(each -> each.bytesToRead(index))
+              .max()
+              .orElse(0);
       Counts counts = Counts.NONE;
       for (int pass = 0; pass < passes; pass++) {
         // A row has the length of each term too, and parts are not quite equal.
-        long textBytes = (bytes + 5 * quads) / passes * 33 / 32;
-        memory.resizePatiently(textBytes + ROW_OVERHEAD_BYTES * quads / passes);
+        long textBytes = (bytes + 5 * quads) / passes * 33 / 32 + bufferBytes / 3;
+        if (bufferBytes > 0) {
+          // A thread that waits for room holds none, so that others can go on.
+          memory.resize(0);
+        }
+        memory.resizePatiently(bufferBytes + textBytes + ROW_OVERHEAD_BYTES * quads / passes);
         TermTable table = new TermTable();
         table.makeRoom((int) (quads / passes), (int) textBytes);
         counts = counts.plus(compare(index, pass, passes, table));
@@ -265,15 +362,17 @@ public final class QuadDifference implements AutoCloseable {
     }
 
     private Counts compare(int index, int pass, int passes, TermTable table) {
-      wanted.forEach(each -> each.read(index, new Interning(table, pass, passes, null)));
+      LongConsumer growing =
+          bytes -> memory.resizePatiently(bufferBytes + table.bytesHeld() + bytes);
+      wanted.forEach(each -> each.read(index, new Interning(table, growing, pass, passes, null)));
       int wantedRows = table.size();
       // Quads that are only stored join the table, so that each is deleted once.
       BitSet found = new BitSet(wantedRows + 1);
-      stored.forEach(each -> each.read(index, new Interning(table, pass, passes, found)));
+      stored.forEach(each -> each.read(index, new Interning(table, growing, pass, passes, found)));
       memory.insist(table.bytesHeld());
       Slice row = new Slice();
       for (int id = 1; id <= table.size(); id++) {
-        if (id > wantedRows || !found.get(id)) {
+        if (whole || id > wantedRows || !found.get(id)) {
           table.read(id, row);
           rows.pass(row, id > wantedRows ? sinks.deleted : sinks.added);
         }

@@ -42,6 +42,9 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
 
   private static final int NOTE_BYTES = 32;
 
+  /** The most that the two lengths of a term take. */
+  private static final int LENGTHS_BYTES = 6;
+
   private record Block(long offset, int length, int checksum) {}
 
   private static final class Partition {
@@ -51,6 +54,9 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
     Encoder held = new Encoder(64);
     long quads;
     long termBytes;
+
+    /** The length of its longest block, if that has a quad of over a block's usual length. */
+    int longBlockBytes;
 
     void add(int column, Slice term) {
       int start = column * MOST_SHARED_BYTES;
@@ -83,8 +89,7 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
   private long fileBytes;
   private long heldBytes;
   private long quads;
-  private long blankQuads;
-  private long blankBytes;
+  private boolean hasBlanks;
 
   QuadPartitions(Path scratch) {
     this.scratch = scratch;
@@ -93,7 +98,12 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
   /** The graph must be given. */
   @Override
   public void accept(Slice subject, Slice predicate, Slice object, @Nullable Slice graph) {
-    int index = (int) (subject.hash() >>> (Long.SIZE - PARTITION_BITS));
+    add(subject.hash(), subject, predicate, object, requireNonNull(graph));
+  }
+
+  /** Puts a quad in the partition of another hash than its subject's. */
+  void add(long hash, Slice subject, Slice predicate, Slice object, Slice graph) {
+    int index = (int) (hash >>> (Long.SIZE - PARTITION_BITS));
     Partition partition = partitions[index];
     if (partition == null) {
       partition = new Partition();
@@ -101,23 +111,26 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
       heldBytes += PARTITION_BYTES;
     }
     int room = partition.held.array().length;
-    long before = partition.termBytes;
+    int bytes = subject.length() + predicate.length() + object.length() + graph.length();
+    if (bytes > BLOCK_BYTES) {
+      int length = partition.held.size() + bytes + TERMS * LENGTHS_BYTES;
+      memory.resizePatiently(heldBytes + length);
+      partition.held = new Encoder(length).raw(partition.held.array(), 0, partition.held.size());
+      partition.longBlockBytes = Math.max(partition.longBlockBytes, length);
+    }
     partition.add(0, subject);
     partition.add(1, predicate);
     partition.add(2, object);
-    partition.add(3, requireNonNull(graph));
+    partition.add(3, graph);
     partition.quads++;
     quads++;
-    if (BlankMatching.concerns(subject, object, graph)) {
-      blankQuads++;
-      blankBytes += partition.termBytes - before;
-    }
+    hasBlanks |= BlankComponents.concerns(subject, object, graph);
     // A block that has just room for a usual quad is written, so that it need not grow.
     if (partition.held.size() >= BLOCK_BYTES - PARTITION_BYTES) {
       write(partition);
     }
     heldBytes += partition.held.array().length - room;
-    if (heldBytes > memory.bytes()) {
+    if (heldBytes > memory.bytes() || bytes > BLOCK_BYTES) {
       memory.resizePatiently(heldBytes);
     }
   }
@@ -155,9 +168,14 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
     return partition == null ? 0 : partition.termBytes;
   }
 
-  /** The memory that a {@link BlankMatching} would take for its quads. */
-  long bytesToMatchBlanks() {
-    return BlankMatching.bytesFor(blankQuads, blankBytes);
+  boolean hasBlanks() {
+    return hasBlanks;
+  }
+
+  /** What {@link #read} takes for a block and two batches, if a partition has long quads. */
+  long bytesToRead(int index) {
+    Partition partition = partitions[index];
+    return partition == null ? 0 : 3L * partition.longBlockBytes;
   }
 
   /** Takes quads as {@link QuadRows} has them. They are valid during the call only. */
@@ -172,8 +190,9 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
     if (partition == null) {
       return;
     }
-    RowDecoder decoder = new RowDecoder(rows);
+    RowDecoder decoder = new RowDecoder(rows, partition.longBlockBytes);
     Slice buffer = new Slice();
+    buffer.reserve(partition.longBlockBytes);
     for (Block block : partition.written) {
       byte[] bytes = buffer.reserve(block.length);
       try {
@@ -189,6 +208,22 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
     decoder.decode(new Decoder(partition.held.array(), 0, partition.held.size()));
   }
 
+  /** The same, one quad at a time. */
+  void pass(int index, QuadSink sink) {
+    QuadRows terms = new QuadRows();
+    Slice row = new Slice();
+    try (MemoryAccount.Holding buffers = MemoryAccount.PROCESS.open()) {
+      buffers.resizePatiently(bytesToRead(index));
+      read(
+          index,
+          (bytes, bounds, count) -> {
+            for (int at = 0; at < count; at++) {
+              terms.pass(row.set(bytes, bounds[at], bounds[at + 1] - bounds[at]), sink);
+            }
+          });
+    }
+  }
+
   private static final class RowDecoder {
     private final Rows rows;
     private final Slice rest = new Slice();
@@ -197,11 +232,15 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
     /** Where the terms of the last row begin. */
     private final int[] starts = new int[TERMS];
 
-    private Encoder batch = new Encoder(512);
-    private Encoder lastBatch = new Encoder(512);
+    private Encoder batch;
+    private Encoder lastBatch;
 
-    RowDecoder(Rows rows) {
+    RowDecoder(Rows rows, int longBlockBytes) {
       this.rows = rows;
+      int room =
+          longBlockBytes == 0 ? 512 : longBlockBytes + BATCH_ROWS * TERMS * MOST_SHARED_BYTES;
+      batch = new Encoder(room);
+      lastBatch = new Encoder(room);
     }
 
     void decode(Decoder block) {

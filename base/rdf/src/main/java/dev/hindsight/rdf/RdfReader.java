@@ -66,6 +66,10 @@ public record RdfReader(
     return new RdfReader(threads, contexts, omissions, listener, patches);
   }
 
+  public RdfReader withContexts(Function<URI, InputStream> opener) {
+    return new RdfReader(threads, opener, omissions, emptyFiles, patches);
+  }
+
   public RdfReader onPatch(Function<Document, Patch> taker) {
     return new RdfReader(threads, contexts, omissions, emptyFiles, taker);
   }
@@ -181,7 +185,12 @@ public record RdfReader(
         String name = document.name() + "/" + entry.getName();
         Syntax syntax = Syntax.ofFile(entry.getName());
         if (syntax == null) {
-          omissions.file(name);
+          if (UnreadFile.mayHoldStatements(
+              entry.getName(), peek(file, ForeignFormat.START_BYTES))) {
+            omissions.dataFile(name);
+          } else {
+            omissions.file(name);
+          }
         } else if (isArchive(start)) {
           throw document.failure(
               ErrorCode.BAD_DATA, 0, 0, entry.getName() + " is itself an archive; unpack it first");

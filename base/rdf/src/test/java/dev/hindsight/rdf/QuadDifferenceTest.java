@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.GraphMemFactory;
@@ -139,9 +141,90 @@ class QuadDifferenceTest {
       Set<Quad> result = without(stored, deleted);
       matched += result.size();
       result.addAll(added);
+      if (graphOf(stored).isIsomorphicWith(graphOf(wanted))) {
+        assertEquals(stored, result);
+      }
       assertTrue(graphOf(result).isIsomorphicWith(graphOf(wanted)), stored + " to " + wanted);
     }
     assertTrue(matched > 50, "matched " + matched);
+  }
+
+  /** Edges in both directions between nodes with new, shuffled labels. */
+  private List<Quad> relabelled(List<int[]> edges) {
+    long salt = random.nextLong();
+    IntFunction<Term> node = number -> Term.blank("n" + salt + "x" + number);
+    List<Quad> quads = new ArrayList<>();
+    for (int[] edge : edges) {
+      quads.add(new Quad(node.apply(edge[0]), LINK, node.apply(edge[1]), GRAPH));
+      quads.add(new Quad(node.apply(edge[1]), LINK, node.apply(edge[0]), GRAPH));
+    }
+    Collections.shuffle(quads, random);
+    return quads;
+  }
+
+  /**
+   * Rings whose nodes are all joined to node 0, so that no count of neighbours tells them apart.
+   */
+  private static List<int[]> rings(int... sizes) {
+    List<int[]> edges = new ArrayList<>();
+    int first = 1;
+    for (int size : sizes) {
+      for (int at = 0; at < size; at++) {
+        edges.add(new int[] {0, first + at});
+        edges.add(new int[] {first + at, first + (at + 1) % size});
+      }
+      first += size;
+    }
+    return edges;
+  }
+
+  private void assertStays(List<int[]> edges) {
+    QuadDifference.Counts counts = compare(relabelled(edges), relabelled(edges), 1 << 20);
+    assertEquals(0, counts.deleted() + counts.added());
+  }
+
+  @Test
+  void symmetricalStructuresStay() {
+    for (int round = 0; round < 10; round++) {
+      assertStays(rings(6));
+      assertStays(rings(3, 3, 6, 5, 6, 4, 12));
+      List<int[]> regular = new ArrayList<>();
+      for (int layer = 0; layer < 2; layer++) {
+        List<Integer> tour = new ArrayList<>(IntStream.range(0, 40).boxed().toList());
+        Collections.shuffle(tour, random);
+        IntStream.range(0, 40)
+            .forEach(at -> regular.add(new int[] {tour.get(at), tour.get((at + 1) % 40)}));
+      }
+      assertStays(regular);
+    }
+    assertEquals(48, compare(relabelled(rings(3, 3, 6)), relabelled(rings(6, 6)), 1 << 20).added());
+  }
+
+  @Test
+  void aLongChainAWideStarAndADeepTreeStay() {
+    for (IntUnaryOperator parent :
+        List.<IntUnaryOperator>of(at -> at - 1, _ -> 0, at -> (at - 1) / 2)) {
+      assertStays(
+          IntStream.range(1, 20_000)
+              .mapToObj(at -> new int[] {at, parent.applyAsInt(at)})
+              .toList());
+    }
+  }
+
+  @Test
+  void allTheWantedQuadsHaveTheStoredLabelsWhereNothingElseChanged() {
+    List<Quad> stored = structures("old", "z");
+    Quad plain = anyQuad();
+    try (QuadDifference difference = new QuadDifference(scratch, 1, true)) {
+      QuadSink old = difference.stored();
+      Stream.concat(stored.stream(), Stream.of(plain, anyQuad())).forEach(quad -> give(quad, old));
+      Stream.concat(structures("new", "y").stream(), Stream.of(plain))
+          .forEach(quad -> give(quad, difference.wanted().getFirst()));
+      assertEquals(210, difference.drainWanted(List.of(into(added)), Runnable::run, () -> {}));
+    }
+    assertEquals(210, added.size());
+    assertTrue(added.contains(plain));
+    assertEquals(8, added.stream().filter(stored::contains).count());
   }
 
   private Set<Quad> cycles(String prefix) {

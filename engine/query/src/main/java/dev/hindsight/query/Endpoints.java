@@ -38,8 +38,12 @@ public interface Endpoints {
   /**
    * Sends a SELECT query. The account is charged for what is being read of the answer.
    *
-   * @param stores the mask of those that its caller may read, whose sources' credentials it may use
+   * @param usesCredentials whether it may send the credential of a source with that endpoint
    */
   Solutions select(
-      String endpoint, String query, long stores, Deadline deadline, MemoryAccount account);
+      String endpoint,
+      String query,
+      boolean usesCredentials,
+      Deadline deadline,
+      MemoryAccount account);
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param footprint where to note what the answer depends on, if that is wanted
  * @param copy what it may read in place of the stores
  * @param congestion where it waits before it asks a store that is overloaded
+ * @param usesCredentials whether SERVICE may send the credential of a source
  */
 public record Query(
     Shape shape,
@@ -33,7 +34,8 @@ public record Query(
     @Nullable Transaction transaction,
     @Nullable Footprint footprint,
     ServingCopy copy,
-    Congestion congestion) {
+    Congestion congestion,
+    boolean usesCredentials) {
   public static final long ALL_STORES = -1L;
   public static final String HIDDEN_PLAN = "hidden";
 
@@ -60,6 +62,36 @@ public record Query(
         null,
         ServingCopy.NONE,
         Congestion.IGNORED);
+  }
+
+  /** One that uses no credential. */
+  public Query(
+      Shape shape,
+      Term[] parameters,
+      Dataset dataset,
+      Catalog catalog,
+      long stores,
+      Deadline deadline,
+      boolean baseline,
+      boolean cache,
+      @Nullable Transaction transaction,
+      @Nullable Footprint footprint,
+      ServingCopy copy,
+      Congestion congestion) {
+    this(
+        shape,
+        parameters,
+        dataset,
+        catalog,
+        stores,
+        deadline,
+        baseline,
+        cache,
+        transaction,
+        footprint,
+        copy,
+        congestion,
+        false);
   }
 
   /** This query, reading another copy. */
@@ -112,7 +144,8 @@ public record Query(
         transaction,
         notes,
         source,
-        waits);
+        waits,
+        usesCredentials);
   }
 
   /** This query as with {@code planner=baseline}, for no request. */

@@ -147,9 +147,7 @@ public final class Gateway implements AutoCloseable {
         new QueryEngine(
             network,
             new RemoteEndpoints(
-                fetcher,
-                workers,
-                (endpoint, stores) -> Source.credentialFor(ledger.latest(), endpoint, stores)),
+                fetcher, workers, endpoint -> Source.credentialFor(ledger.latest(), endpoint)),
             QueryEngine.Limits.DEFAULT,
             settings.scratch(),
             () ->
@@ -244,7 +242,7 @@ public final class Gateway implements AutoCloseable {
     history =
         new QueryHistory(
             settings.auditFile().resolveSibling(network.self() + ".query-history"), ledger);
-    refresher = new Refresher(backend, sources, audit);
+    refresher = new Refresher(backend, sources, audit, settings.copies()::uncopiedStores);
     network.serve(Service.SOURCES, refresher);
     probes = new Probes(backend, readiness, nodeDirectory, network.self());
     Reporter reporter = new Reporter(ledger, copies, settings.copies(), demands, served::all);

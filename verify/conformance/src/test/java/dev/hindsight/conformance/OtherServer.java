@@ -66,6 +66,33 @@ public record OtherServer(Process process, int port) implements AutoCloseable {
     return start(folder, List.of(program.toString(), "+foreground"), port, "Server online");
   }
 
+  /**
+   * An nginx that passes all that is under a path on to an address, and names itself as the server.
+   */
+  public static OtherServer nginx(Path folder, String path, String behind) throws IOException {
+    File program = Programs.require("nginx");
+    int port = TestCluster.freePorts();
+    Path settings =
+        Files.writeString(
+            Files.createDirectories(folder).resolve("nginx.conf"),
+            """
+            daemon off; master_process off; pid nginx.pid; error_log stderr info; events {}
+            http {
+              access_log off;
+              client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .;
+              uwsgi_temp_path .; scgi_temp_path .;
+              server { listen 127.0.0.1:%d; location %s { proxy_pass %s; } }
+            }
+            """
+                .formatted(port, path, behind));
+    return start(
+        folder,
+        List.of(
+            program.toString(), "-e", "stderr", "-p", folder.toString(), "-c", settings.toString()),
+        port,
+        "event method");
+  }
+
   /** Runs statements in a Virtuoso. */
   public void sql(String statements) throws IOException, InterruptedException {
     Process client =

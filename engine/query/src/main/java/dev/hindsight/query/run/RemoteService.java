@@ -243,7 +243,12 @@ final class RemoteService {
     try (Endpoints.Solutions answer =
         run.federation()
             .endpoints()
-            .select(address, prologue + query, run.query().stores(), deadline, run.account())) {
+            .select(
+                address,
+                prologue + query,
+                run.query().usesCredentials(),
+                deadline,
+                run.account())) {
       for (var page = next(answer); !page.isEmpty(); page = next(answer)) {
         deadline.check();
         rows += page.size();

@@ -107,6 +107,9 @@ public final class SourceCommand {
         done.path("triples").asLong(),
         deleted + added == 0 ? "unchanged" : "%,d deleted and %,d added,".formatted(deleted, added),
         done.path("version").asLong());
+    if (done.has("note")) {
+      System.err.println(TextTable.printable("Note: " + done.path("note").asText()));
+    }
   }
 
   @Command(name = "list", description = "List the sources, with their data's age and any failure.")

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.call;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.query.PseudoGraphs;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
@@ -150,7 +151,9 @@ public final class CallQueries {
         transaction,
         null,
         transaction != null ? ServingCopy.NONE : copy,
-        call.job());
+        call.job(),
+        // A credential opens more than its store holds, so it takes the right to name its file.
+        call.rights().admin() == Rights.ALL);
   }
 
   /** The snapshot of its latest query, if it has made one. Any thread may ask. */

@@ -46,7 +46,8 @@ public final class AllowedAddresses {
     URI address = web(text);
     if (address == null || prefixes().stream().noneMatch(prefix -> covers(prefix, address))) {
       throw new HindsightException(
-          ErrorCode.ADDRESS_NOT_ALLOWED, "the operator has not allowed the address <" + text + ">");
+          ErrorCode.ADDRESS_NOT_ALLOWED,
+          "the operator has not allowed the address <" + text + ">; see --allow-address");
     }
     return address;
   }

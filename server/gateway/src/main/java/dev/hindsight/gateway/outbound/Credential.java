@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.query.Endpoints;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,10 +30,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Credential {
   private static final int MAX_BYTES = 16 << 10;
-  private static final int LEAST_HIDDEN_CHARACTERS = 4;
   private static final Pattern BEARER = Pattern.compile("Bearer +([!-~]+)");
   private static final Pattern PASSWORD = Pattern.compile("([^:\\p{Cntrl}\"\\\\]+):(\\P{Cntrl}*)");
   private static final Pattern DIGESTS = Pattern.compile("(?i)MD5|SHA-256");
+
+  /** One challenge of a header that may have several: its scheme, and its parameters. */
+  private static final Pattern CHALLENGE =
+      Pattern.compile(
+          "[\\w-]++(?:[\\s,]++[\\w*-]++\\s*+=\\s*+(?:\"(?:[^\"\\\\]++|\\\\.)*+\"|[^\\s,]*+))*+");
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** Null for a token. */
@@ -52,7 +59,7 @@ public final class Credential {
       if (!Files.isRegularFile(path) || Files.size(path) > MAX_BYTES) {
         throw new IOException();
       }
-      line = Files.readString(path).replaceFirst("[\\r\\n]+$", "");
+      line = Files.readString(path).replaceAll("^\\uFEFF|[\\r\\n]+$", "");
     } catch (IOException | InvalidPathException _) {
       throw unusable(file, "is missing on this gateway, or is no short text that it may read");
     }
@@ -72,6 +79,10 @@ public final class Credential {
         ErrorCode.SERVICE_FAILED, "the credential file " + file + " " + problem);
   }
 
+  boolean isPassword() {
+    return user != null;
+  }
+
   /**
    * It is sent unasked, since some servers give a stranger a part of their data and no challenge.
    */
@@ -89,6 +100,7 @@ public final class Credential {
    */
   Optional<String> answer(List<String> challenges, String method, URI target) {
     return challenges.stream()
+        .flatMap(header -> CHALLENGE.matcher(header).results().map(MatchResult::group))
         .filter(challenge -> user != null && challenge.regionMatches(true, 0, "Digest ", 0, 7))
         .flatMap(challenge -> Stream.ofNullable(AuthChallenge.parse(challenge)))
         .filter(challenge -> DIGESTS.matcher(algorithmOf(challenge)).matches())
@@ -122,14 +134,17 @@ public final class Credential {
 
   /** A failure without the secret. Its message may quote an answer, which may quote the request. */
   public HindsightException hiddenIn(HindsightException failure) {
-    // Hiding a word of the address, or a few letters, would only show what they are.
-    int start = failure.getMessage().indexOf("> failed: ") + 1;
-    String rest = failure.getMessage().substring(start).replace(basic().replace("=", ""), "***");
-    String message =
-        failure.getMessage().substring(0, start)
-            + (secret.length() < LEAST_HIDDEN_CHARACTERS ? rest : rest.replace(secret, "***"));
-    return message.equals(failure.getMessage())
+    if (failure instanceof ServerFailure theirs) {
+      return theirs.withQuote(this::hiddenIn);
+    }
+    String message = hiddenIn(failure.getMessage());
+    return failure instanceof Endpoints.Partial || message.equals(failure.getMessage())
         ? failure
         : new HindsightException(failure.code(), message);
+  }
+
+  /** The same for a text that the server has chosen. */
+  public String hiddenIn(String text) {
+    return new SecretMask(user == null ? List.of(secret) : List.of(secret, basic())).applyTo(text);
   }
 }

@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.outbound;
 
-import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Deadline;
@@ -28,6 +27,7 @@ public final class Downloads {
   private volatile boolean waiting;
   private volatile long heardNanos;
   private long bytesOfSolution;
+  private long spelling;
 
   public Downloads(
       Fetcher fetcher, String address, @Nullable Credential credential, Deadline deadline) {
@@ -62,6 +62,7 @@ public final class Downloads {
       long count = 0;
       for (Map<String, Term> solution; (solution = results.rows().next()) != null; count++) {
         bytesOfSolution = 0;
+        spelling = results.rows().takeSpelling();
         solutions.accept(solution);
       }
       results.checkCharset(address);
@@ -71,6 +72,14 @@ public final class Downloads {
     } finally {
       end();
     }
+  }
+
+  /**
+   * Tells apart solutions that are equal here and that the endpoint has written differently, such
+   * as a string with and without its datatype. It is of the solution that was given last.
+   */
+  public long spelling() {
+    return spelling;
   }
 
   private Fetcher.Fetched<InputStream> open(String accept, @Nullable String form) {
@@ -114,7 +123,7 @@ public final class Downloads {
   }
 
   /** A failure that is the server's. */
-  public HindsightException failed(String why) {
-    return Fetcher.failed(address, why);
+  public ServerFailure failed(String why) {
+    return ServerFailure.of(address, why);
   }
 }

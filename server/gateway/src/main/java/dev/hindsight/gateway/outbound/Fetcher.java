@@ -1,6 +1,6 @@
 package dev.hindsight.gateway.outbound;
 
-import dev.hindsight.core.ErrorCode;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.operators.Deadline;
@@ -8,48 +8,32 @@ import dev.hindsight.query.Endpoints;
 import dev.hindsight.rdf.Delivery;
 import dev.hindsight.rdf.References;
 import java.io.InputStream;
-import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Duration;
+import java.util.Collections;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches documents from allowed addresses. It blocks. */
 public final class Fetcher {
   static final int MAX_BYTES = 64 << 20;
   private static final int MAX_REDIRECTS = 5;
-  static final int CANCEL_CHECK_MILLIS = 100;
+  private static final int MOST_KNOWN_LOGINS = 1000;
   private static final Set<Integer> REDIRECTS = Set.of(301, 302, 303, 307, 308);
+  private static final Set<Integer> MOVES = Set.of(301, 308);
 
-  /** Virtuoso gives these, with the status 200, when it stops at its limit of rows or of time. */
-  private static final Set<String> PARTIAL = Set.of("X-SPARQL-MaxRows", "X-SQL-State");
-
-  /** Made on first use, since most gateways never fetch anything. It follows no redirect. */
-  private static final class Client {
-    static final HttpClient SHARED = create();
-
-    static HttpClient create() {
-      return HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .connectTimeout(Duration.ofSeconds(10))
-          .build();
-    }
-  }
-
-  /** A successful response, and the address that finally gave it. */
-  public record Fetched<T>(URI address, HttpHeaders headers, T body) {
+  /**
+   * A successful response.
+   *
+   * @param asked the address that was asked for
+   * @param address the one that finally gave it
+   */
+  public record Fetched<T>(URI asked, URI address, HttpHeaders headers, T body) {
     public String mediaType() {
       return header("Content-Type").split(";", -1)[0].strip().toLowerCase(Locale.ROOT);
     }
@@ -74,7 +58,19 @@ public final class Fetcher {
     }
   }
 
+  /** What a caller wants of a response's body, or else the start of its text. */
+  private record Body<T>(@Nullable T wanted, String excerpt) {}
+
   private final AllowedAddresses allowed;
+
+  /** The addresses that were last seen to ask for no digest. */
+  private final Set<URI> takeBasic =
+      Collections.newSetFromMap(
+          Caffeine.newBuilder()
+              .executor(Runnable::run)
+              .maximumSize(MOST_KNOWN_LOGINS)
+              .<URI, Boolean>build()
+              .asMap());
 
   public Fetcher(AllowedAddresses allowed) {
     this.allowed = allowed;
@@ -102,7 +98,8 @@ public final class Fetcher {
    * Posts a form, or with none gets a document, and returns once the answer begins. The caller
    * closes its body.
    *
-   * @param credential is sent to the address's own server, and to none that it redirects to
+   * @param credential is sent to the address's own server, and to none that it redirects to. It
+   *     fails if the answer could therefore be what a stranger gets
    */
   Fetched<InputStream> open(
       String address,
@@ -121,141 +118,145 @@ public final class Fetcher {
       @Nullable Credential credential,
       Deadline deadline,
       HttpResponse.BodyHandler<T> reader) {
-    String next = address;
+    URI asked = allowed.check(address);
+    Transport transport = new Transport(address, deadline);
+    URI target = asked;
     String body = form;
     for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
-      URI target = allowed.check(next);
       HttpRequest.Builder request =
-          HttpRequest.newBuilder(target).header("Accept", accept).header("User-Agent", "Hindsight");
+          HttpRequest.newBuilder(target)
+              .header("Accept", accept)
+              .header("User-Agent", "Hindsight")
+              .header("Cache-Control", "no-cache");
       if (body != null) {
         request
             .header("Content-Type", "application/x-www-form-urlencoded")
             .POST(HttpRequest.BodyPublishers.ofString(body));
       }
-      HttpResponse<T> response =
-          sendAs(
-              AllowedAddresses.isSameServer(URI.create(address), target) ? credential : null,
-              request,
-              deadline,
-              head ->
-                  head.statusCode() == 200 && !isPartial(head.headers())
-                      ? reader.apply(head)
-                      : HttpResponse.BodySubscribers.replacing(null));
-      Optional<String> location = response.headers().firstValue("Location");
-      if (response.statusCode() == 200) {
-        if (isPartial(response.headers())) {
-          throw new Endpoints.Partial(address);
-        }
-        return new Fetched<>(target, response.headers(), response.body());
+      Credential own = AllowedAddresses.isSameServer(asked, target) ? credential : null;
+      HttpResponse<Body<T>> response = sendAs(own, request, transport, reading(reader));
+      T wanted = response.body().wanted();
+      if (wanted != null) {
+        return new Fetched<>(asked, target, response.headers(), wanted);
       }
-      if (!REDIRECTS.contains(response.statusCode()) || location.isEmpty()) {
-        throw failed(address, "it answered with status " + response.statusCode());
+      URI next = redirectOf(address, response, form != null);
+      if (own != null
+          && !AllowedAddresses.isSameServer(asked, next)
+          && (form != null || isForStrangersToo(response, next, request, transport))) {
+        throw ServerFailure.of(
+                address,
+                "its credential does not follow a redirect to another server, which may show a stranger less; set the source to the new address")
+            .quoting(withoutQuery(next.toString()));
       }
-      try {
-        next = References.resolve(target.toString(), location.get());
-      } catch (IllegalArgumentException _) {
-        throw failed(address, "it redirects to something that is not a URL");
-      }
+      target = next;
       body = response.statusCode() == 303 ? null : body;
     }
-    throw failed(address, "it redirects too often");
+    throw ServerFailure.of(address, "it redirects too often");
   }
 
-  private static <T> HttpResponse<T> sendAs(
-      @Nullable Credential credential,
-      HttpRequest.Builder request,
-      Deadline deadline,
-      HttpResponse.BodyHandler<T> reader) {
-    if (credential == null) {
-      return send(request.build(), deadline, reader);
-    }
-    HttpRequest first = request.setHeader("Authorization", credential.header()).build();
-    HttpResponse<T> response = send(first, deadline, reader);
-    return response.statusCode() != 401
-        ? response
-        : credential
-            .answer(response.headers().allValues("WWW-Authenticate"), first.method(), first.uri())
-            .map(
-                answer ->
-                    send(request.setHeader("Authorization", answer).build(), deadline, reader))
-            .orElse(response);
-  }
-
-  private static boolean isPartial(HttpHeaders headers) {
-    return PARTIAL.stream().anyMatch(name -> headers.firstValue(name).isPresent());
+  private static <T> HttpResponse.BodyHandler<Body<T>> reading(HttpResponse.BodyHandler<T> reader) {
+    return head ->
+        head.statusCode() == 200 && !isPartial(200, head.headers())
+            ? HttpResponse.BodySubscribers.mapping(reader.apply(head), all -> new Body<>(all, ""))
+            : HttpResponse.BodySubscribers.mapping(new Excerpt(), text -> new Body<T>(null, text));
   }
 
   /**
-   * A server may close a kept connection just as it is used again. Every request here only reads,
-   * so one that got no answer is repeated, by a client that has kept no connection.
+   * Where a response without the wanted body leads. It fails if that is nowhere that is allowed.
    */
-  private static <T> HttpResponse<T> send(
-      HttpRequest request, Deadline deadline, HttpResponse.BodyHandler<T> reader) {
-    AtomicBoolean answered = new AtomicBoolean();
+  private <T> URI redirectOf(String address, HttpResponse<Body<T>> response, boolean ofEndpoint) {
+    int status = response.statusCode();
+    Optional<String> location = response.headers().firstValue("Location");
+    if (isPartial(status, response.headers())) {
+      throw new Endpoints.Partial(address);
+    }
+    if (!REDIRECTS.contains(status) || location.isEmpty()) {
+      boolean page = response.headers().firstValue("Content-Type").orElse("").contains("html");
+      throw ServerFailure.of(address, "it answered with status " + status)
+          .quoting(ofEndpoint && !page ? response.body().excerpt() : "");
+    }
+    String next;
     try {
-      try {
-        return await(
-            Client.SHARED.sendAsync(
-                request,
-                head -> {
-                  answered.set(true);
-                  return reader.apply(head);
-                }),
-            deadline);
-      } catch (ExecutionException failure) {
-        if (answered.get() || isUnreachable(failure.getCause())) {
-          throw failure;
-        }
-      }
-      HttpClient fresh = Client.create();
-      try {
-        return await(fresh.sendAsync(request, reader), deadline);
-      } finally {
-        // It ends once the body has been read or closed.
-        fresh.shutdown();
-      }
-    } catch (ExecutionException failure) {
-      if (failure.getCause() instanceof HindsightException noRoom) {
-        throw noRoom;
-      }
-      throw failed(request.uri().toString(), describe(failure.getCause()));
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw failed(request.uri().toString(), "the gateway is stopping");
+      next = References.resolve(response.uri().toString(), location.get());
+    } catch (IllegalArgumentException _) {
+      throw ServerFailure.of(address, "it redirects to something that is not a URL");
+    }
+    try {
+      return allowed.check(next);
+    } catch (HindsightException refused) {
+      throw ServerFailure.of(
+              address, "it redirects to an address that --allow-address does not allow")
+          .quoting(withoutQuery(next))
+          .as(refused.code());
     }
   }
 
-  private static <T> T await(CompletableFuture<T> response, Deadline deadline)
-      throws ExecutionException, InterruptedException {
-    try {
-      while (true) {
-        deadline.check();
-        try {
-          return response.get(CANCEL_CHECK_MILLIS, TimeUnit.MILLISECONDS);
-        } catch (TimeoutException _) {
-          // Look at the deadline again.
-        }
-      }
-    } finally {
-      if (!response.isDone()) {
-        response.cancel(true);
+  /** The query of a redirect may be a signature or a token. */
+  private static String withoutQuery(String address) {
+    return address.replaceFirst("(?s)[?#].*", "").replaceFirst("//[^/]*@", "//");
+  }
+
+  /**
+   * Whether a document has merely moved. Otherwise the credential has earned a link, such as a
+   * signed one, that needs no credential.
+   */
+  private static boolean isForStrangersToo(
+      HttpResponse<?> redirect, URI next, HttpRequest.Builder request, Transport transport) {
+    boolean signed =
+        next.getRawQuery() != null && !next.getRawQuery().equals(redirect.uri().getRawQuery());
+    return (MOVES.contains(redirect.statusCode()) || !signed)
+        && transport
+            .send(request.build(), _ -> new Excerpt())
+            .headers()
+            .firstValue("Location")
+            .equals(redirect.headers().firstValue("Location"));
+  }
+
+  /**
+   * A password is sent as Basic only to a server that asks a stranger for no digest. Virtuoso gives
+   * no challenge to a request that has Basic.
+   */
+  private <T> HttpResponse<T> sendAs(
+      @Nullable Credential credential,
+      HttpRequest.Builder request,
+      Transport transport,
+      HttpResponse.BodyHandler<T> reader) {
+    HttpRequest bare = request.build();
+    if (credential == null) {
+      return transport.send(bare, reader);
+    }
+    Function<String, HttpResponse<T>> send =
+        header -> transport.send(request.copy().header("Authorization", header).build(), reader);
+    if (!credential.isPassword() || takeBasic.contains(bare.uri())) {
+      HttpResponse<T> response = send.apply(credential.header());
+      if (response.statusCode() != 401 || !takeBasic.remove(bare.uri())) {
+        return response;
       }
     }
+    HttpHeaders offer = transport.send(bare, _ -> new Excerpt()).headers();
+    Optional<String> digest =
+        credential.answer(offer.allValues("WWW-Authenticate"), bare.method(), bare.uri());
+    HttpResponse<T> response = send.apply(digest.orElseGet(credential::header));
+    if (digest.isEmpty() && response.statusCode() != 401) {
+      takeBasic.add(bare.uri());
+    }
+    return digest.isPresent() || response.statusCode() != 401
+        ? response
+        : credential
+            .answer(response.headers().allValues("WWW-Authenticate"), bare.method(), bare.uri())
+            .map(send)
+            .orElse(response);
   }
 
-  private static boolean isUnreachable(@Nullable Throwable cause) {
-    return cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException;
-  }
-
-  private static String describe(@Nullable Throwable cause) {
-    return switch (cause) {
-      case Throwable other when isUnreachable(other) -> "it cannot be reached";
-      case Throwable other when other.getMessage() != null -> other.getMessage();
-      case null, default -> "the connection broke";
-    };
-  }
-
-  static HindsightException failed(String address, String why) {
-    return new HindsightException(ErrorCode.SERVICE_FAILED, "<" + address + "> failed: " + why);
+  /**
+   * Virtuoso marks a stop at its limit of rows or of time, with a status that its operator chooses.
+   */
+  private static boolean isPartial(int status, HttpHeaders headers) {
+    return status == 206
+        || headers.firstValue("X-SPARQL-MaxRows").isPresent()
+        || headers
+            .firstValue("X-SQL-State")
+            .filter(state -> status == 200 || state.equals("S1TAT"))
+            .isPresent();
   }
 }

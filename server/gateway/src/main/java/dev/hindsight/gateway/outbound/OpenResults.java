@@ -35,7 +35,8 @@ record OpenResults(ResultReader rows, DeclaredCharset declared, Charset encoding
   void checkCharset(String endpoint) {
     String problem = declared.problem(encoding);
     if (problem != null) {
-      throw Fetcher.failed(endpoint, problem);
+      throw ServerFailure.of(endpoint, "its answer is in another charset than it says")
+          .quoting(problem);
     }
   }
 
@@ -43,12 +44,10 @@ record OpenResults(ResultReader rows, DeclaredCharset declared, Charset encoding
   static HindsightException failure(String endpoint, Exception thrown) {
     return switch (thrown) {
       case HindsightException ours -> ours;
-      case CharacterCodingException _ -> Fetcher.failed(endpoint, "its answer is not UTF-8");
+      case CharacterCodingException _ -> ServerFailure.of(endpoint, "its answer is not UTF-8");
       default ->
-          Fetcher.failed(
-              endpoint,
-              "its answer is cut short or is no SPARQL result: "
-                  + String.valueOf(thrown.getMessage()).lines().findFirst().orElse(""));
+          ServerFailure.of(endpoint, "its answer is cut short or is no SPARQL result")
+              .quoting(String.valueOf(thrown.getMessage()).lines().findFirst().orElse(""));
     };
   }
 }

@@ -22,11 +22,9 @@ import org.jspecify.annotations.Nullable;
 /** Answers SERVICE by asking other SPARQL endpoints. */
 public record RemoteEndpoints(Fetcher fetcher, Executor workers, Credentials credentials)
     implements Endpoints {
-  /**
-   * Finds what may be sent to an endpoint for a caller who reads the stores in a mask. It blocks.
-   */
+  /** Finds the credential that is kept for an endpoint. It blocks. */
   public interface Credentials {
-    @Nullable Credential find(String endpoint, long stores);
+    @Nullable Credential find(String endpoint);
   }
 
   private static final int PAGE_ROWS = 4096;
@@ -37,15 +35,20 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers, Credentials cre
 
   @Override
   public Solutions select(
-      String endpoint, String query, long stores, Deadline deadline, MemoryAccount account) {
-    return new Answer(endpoint, OpenResults.formOf(query), stores, deadline, account.open());
+      String endpoint,
+      String query,
+      boolean usesCredentials,
+      Deadline deadline,
+      MemoryAccount account) {
+    return new Answer(
+        endpoint, OpenResults.formOf(query), usesCredentials, deadline, account.open());
   }
 
   /** A worker reads each page when it is asked for, so no thread waits for a slow query. */
   private final class Answer implements Solutions {
     private final String endpoint;
     private final String form;
-    private final long stores;
+    private final boolean usesCredentials;
     private final Deadline deadline;
     private final MemoryAccount.Holding memory;
     private volatile @Nullable InputStream body;
@@ -58,10 +61,10 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers, Credentials cre
     Answer(
         String endpoint,
         String form,
-        long stores,
+        boolean usesCredentials,
         Deadline deadline,
         MemoryAccount.Holding memory) {
-      this.stores = stores;
+      this.usesCredentials = usesCredentials;
       this.memory = memory;
       this.endpoint = endpoint;
       this.form = form;
@@ -74,7 +77,7 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers, Credentials cre
           CompletableFuture.supplyAsync(this::readPage, workers);
       while (!Fiber.await(
           page.handle((_, _) -> true)
-              .completeOnTimeout(false, Fetcher.CANCEL_CHECK_MILLIS, TimeUnit.MILLISECONDS))) {
+              .completeOnTimeout(false, Transport.CANCEL_CHECK_MILLIS, TimeUnit.MILLISECONDS))) {
         deadline.check();
       }
       return Fiber.await(page);
@@ -103,7 +106,7 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers, Credentials cre
     }
 
     private OpenResults open() throws IOException {
-      credential = credentials.find(endpoint, stores);
+      credential = usesCredentials ? credentials.find(endpoint) : null;
       Fetcher.Fetched<InputStream> answer =
           fetcher.open(endpoint, OpenResults.ACCEPT, form, credential, deadline);
       body = answer.body();
@@ -116,7 +119,7 @@ public record RemoteEndpoints(Fetcher fetcher, Executor workers, Credentials cre
             protected void afterRead(int count) {
               pageBytes += count;
               if (pageBytes > Fetcher.MAX_BYTES) {
-                throw Fetcher.failed(endpoint, "one solution is over the limit of 64 MiB");
+                throw ServerFailure.of(endpoint, "one solution is over the limit of 64 MiB");
               }
               charge();
             }

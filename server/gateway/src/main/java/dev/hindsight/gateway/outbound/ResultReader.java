@@ -4,6 +4,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.rdf.BlankLabels;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 abstract class ResultReader {
   private final String blankPrefix = BlankLabels.freshPrefix();
   private Function<String, Term> blanks = label -> BlankLabels.labelled(blankPrefix, label);
+  private long spelling;
+
+  /** A hash of how the terms that were read since the last call were written, in any order. */
+  final long takeSpelling() {
+    long taken = spelling;
+    spelling = 0;
+    return taken;
+  }
 
   /** Has the blank nodes of later solutions made by a function of their labels. */
   final void labelWith(Function<String, Term> given) {
@@ -32,6 +41,7 @@ abstract class ResultReader {
       throws IOException {
     require(value != null, "a term has no value");
     String text = whole(String.valueOf(value));
+    spelling += Objects.hash(text, language, datatype);
     return switch (String.valueOf(type)) {
       case "uri" -> Term.iri(text);
       case "bnode" -> blanks.apply(text);

@@ -3,49 +3,74 @@ package dev.hindsight.gateway.sources;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.call.Backend;
+import dev.hindsight.gateway.outbound.CappedGraphs;
 import dev.hindsight.gateway.outbound.Downloads;
-import dev.hindsight.gateway.outbound.Fetcher;
-import dev.hindsight.gateway.write.Omissions;
-import dev.hindsight.gateway.write.UploadedFiles;
+import dev.hindsight.gateway.write.RemoteFile;
 import dev.hindsight.operators.Deadline;
-import dev.hindsight.rdf.Document;
+import dev.hindsight.rdf.OmissionSink;
 import dev.hindsight.rdf.QuadSink;
 import dev.hindsight.rdf.RdfReader;
 import dev.hindsight.rdf.Syntax;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Reads all statements of a file on another server, or fails. */
-record DumpReader(Backend backend, Downloads dump, Deadline deadline) {
-  private static final String ACCEPT =
-      "application/n-quads, application/n-triples, application/trig;q=0.9, text/turtle;q=0.8, */*;q=0.5";
+final class DumpReader implements OmissionSink {
+  private static final int MOST_NAMED = 20;
 
-  void read(List<? extends QuadSink> sinks) {
+  private final Backend backend;
+  private final Downloads dump;
+  private final Deadline deadline;
+  private final Set<String> leftOut = new LinkedHashSet<>();
+
+  DumpReader(Backend backend, Downloads dump, Deadline deadline) {
+    this.backend = backend;
+    this.dump = dump;
+    this.deadline = deadline;
+  }
+
+  /** Gives the first few things that the file has beside its statements, such as a licence. */
+  List<String> read(List<? extends QuadSink> sinks) {
     dump.get(
-        ACCEPT,
-        (answer, body) -> {
-          // Its graphs end at the limit of rows, with no sign. Only its files have such a date.
-          if (SourceOrder.asksQuery(answer.address().toString())
-              || (answer.header("Server").startsWith("Virtuoso")
-                  && answer.header("Last-Modified").isEmpty())) {
+        RemoteFile.ACCEPT,
+        (answer, stream) -> {
+          InputStream body = new BufferedInputStream(stream);
+          if (CappedGraphs.asksQuery(answer.address().toString())
+              || CappedGraphs.mayBeCut(answer, startOf(body))) {
             throw dump.failed(
                 "it answers with the result of a query, which may be cut short with no sign; follow its endpoint instead");
           }
           try {
-            parse(answer, body, sinks);
+            new RemoteFile(answer).read(reader(), answer.asked().getPath(), body, sinks);
           } catch (HindsightException bad) {
             boolean ofTheFile =
                 bad.code() == ErrorCode.BAD_DATA || bad.code() == ErrorCode.UNSUPPORTED_MEDIA_TYPE;
-            throw ofTheFile ? dump.failed(bad.getMessage()) : bad;
+            throw ofTheFile
+                ? dump.failed("its file cannot be read").quoting(bad.getMessage())
+                : bad;
           }
         });
+    return List.copyOf(leftOut);
   }
 
-  private void parse(Fetcher.Fetched<?> answer, InputStream body, List<? extends QuadSink> sinks) {
-    String path = answer.address().getPath();
-    Syntax syntax = UploadedFiles.syntaxOf(null, answer.mediaType(), path);
-    new RdfReader(
+  private byte[] startOf(InputStream body) {
+    try {
+      body.mark(CappedGraphs.START_BYTES);
+      byte[] start = body.readNBytes(CappedGraphs.START_BYTES);
+      body.reset();
+      return start;
+    } catch (IOException _) {
+      throw dump.failed("its file is cut short");
+    }
+  }
+
+  private RdfReader reader() {
+    return new RdfReader(
             backend.workers(),
             context ->
                 new ByteArrayInputStream(
@@ -53,15 +78,34 @@ record DumpReader(Backend backend, Downloads dump, Deadline deadline) {
                         .fetcher()
                         .fetch(context.toString(), Syntax.JSON_LD.mediaType(), deadline)
                         .body()),
-            new Omissions())
+            this)
         .onEmptyFile(
             name -> {
-              throw dump.failed(name + " holds no statement, so the store is left as it is");
-            })
-        .read(
-            body,
-            new Document(path, syntax, answer.address().toString(), null)
-                .delivered(answer.delivery()),
-            sinks);
+              throw dump.failed("a file holds no statement, so the store is left as it is")
+                  .quoting(name);
+            });
+  }
+
+  @Override
+  public void dataFile(String name) {
+    throw dump.failed(
+            "a file of its archive may hold statements and has no name that gives its syntax, so the store is left as it is")
+        .quoting(name);
+  }
+
+  @Override
+  public void file(String name) {
+    note("the file " + name);
+  }
+
+  @Override
+  public void key(String name) {
+    note("the undefined key " + name);
+  }
+
+  private synchronized void note(String what) {
+    if (leftOut.size() < MOST_NAMED) {
+      leftOut.add(what);
+    }
   }
 }

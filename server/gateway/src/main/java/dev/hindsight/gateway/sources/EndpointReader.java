@@ -6,8 +6,10 @@ import dev.hindsight.core.TermKind;
 import dev.hindsight.gateway.outbound.Downloads;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.rdf.BlankLabels;
+import dev.hindsight.rdf.QuadDifference;
 import dev.hindsight.rdf.QuadSink;
 import dev.hindsight.rdf.TermRules;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks for all at once, which is one snapshot at most servers. If that is cut it asks for
  * pages. Those have no order, since Virtuoso refuses to sort many rows, so they could overlap:
- * {@link #requireAll} checks that they did not.
+ * {@link #readDistinctPages} checks that they did not.
  */
 final class EndpointReader {
   private static final int TRIES = 3;
@@ -32,13 +34,13 @@ final class EndpointReader {
   /** Virtuoso's labels are its ids, which mean the same node in every answer. */
   private static final String LASTING_LABEL = "nodeID://";
 
-  /** Virtuoso writes a boolean as 1 or 0, and six digits of a floating-point number, but in STR. */
+  /** Limits are round, so a count that is may have been cut by one. */
+  private static final int ROUND = 100;
+
   private static final String SELECT =
-      """
-      PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>
-      SELECT ?s ?p ?o
-        (IF(isLiteral(?o) && DATATYPE(?o) IN (xsd:boolean, xsd:double, xsd:float), STR(?o), "") AS ?text)
-      WHERE\s""";
+      "PREFIX xsd: <http://www.w3.org/2001/XMLSchema#>\nSELECT ?s ?p ?o\n"
+          + ExactValue.COLUMNS
+          + "WHERE ";
 
   private final Downloads endpoint;
   private final String triples;
@@ -46,8 +48,11 @@ final class EndpointReader {
   private final Slice[] terms = {new Slice(), new Slice(), new Slice()};
   private QuadSink sink;
 
-  /** What the endpoint has counted, if it was read in pages; else -1. */
-  private long paged = -1;
+  private final Path scratch;
+  private final Slice spelling = new Slice();
+
+  /** The rows of pages, while those are being read. */
+  private @Nullable QuadSink paged;
 
   /** Whether the row that is being read has a label that holds only within its answer. */
   private boolean hasPassingLabel;
@@ -58,7 +63,9 @@ final class EndpointReader {
    * @param graph null for the default graph
    * @param sinkAnew gives a sink that has forgotten all that it was given
    */
-  EndpointReader(Downloads endpoint, @Nullable String graph, Supplier<QuadSink> sinkAnew) {
+  EndpointReader(
+      Downloads endpoint, @Nullable String graph, Supplier<QuadSink> sinkAnew, Path scratch) {
+    this.scratch = scratch;
     this.endpoint = endpoint;
     this.sinkAnew = sinkAnew;
     sink = sinkAnew.get();
@@ -73,10 +80,13 @@ final class EndpointReader {
       }
       long rows = readAtOnce();
       long after = count(triples);
-      if (rows < before && after == before) {
+      boolean paging = rows < before && after == before;
+      if (paging) {
         sink = sinkAnew.get();
-        paged = before;
-        rows = readPages(before);
+        rows = readDistinctPages(before);
+      }
+      if (paging || (rows == before && rows % ROUND == 0)) {
+        rows += rows == before && hasRowPast(rows) ? 1 : 0;
         after = count(triples);
       }
       if (rows == before && after == before) {
@@ -88,7 +98,6 @@ final class EndpointReader {
                 .formatted(before, rows, after));
       }
       before = after;
-      paged = -1;
       sink = sinkAnew.get();
     }
   }
@@ -110,6 +119,13 @@ final class EndpointReader {
     return Long.parseLong(count.text());
   }
 
+  /** Whether its count was too low. One that gives all rows again takes no notice of an offset. */
+  private boolean hasRowPast(long all) {
+    String query = SELECT + "{ %s } LIMIT 1 OFFSET %d".formatted(triples, all);
+    long rows = endpoint.select(query, Term::blank, _ -> {});
+    return rows > 0 && rows < all;
+  }
+
   private long readAtOnce() {
     try {
       return endpoint.select(SELECT + "{ " + triples + " }", newNodes(), this::add);
@@ -121,6 +137,25 @@ final class EndpointReader {
   private static Function<String, Term> newNodes() {
     String prefix = BlankLabels.freshPrefix();
     return label -> BlankLabels.labelled(prefix, label);
+  }
+
+  /**
+   * Says how many rows came, with none for one that came again. Rows are compared as the endpoint
+   * wrote them, since it may keep terms apart that are equal here.
+   */
+  private long readDistinctPages(long all) {
+    try (QuadDifference rows = new QuadDifference(scratch, 1, false)) {
+      paged = rows.wanted().getFirst();
+      long read = readPages(all);
+      long distinct = rows.distinct();
+      // A default graph that is a union may give a triple once for each graph.
+      return distinct == read
+              || distinct == count("SELECT DISTINCT ?s ?p ?o WHERE { " + triples + " }")
+          ? read
+          : distinct;
+    } finally {
+      paged = null;
+    }
   }
 
   private long readPages(long all) {
@@ -175,32 +210,19 @@ final class EndpointReader {
         || predicate.kind() != TermKind.IRI) {
       throw endpoint.failed("it gives a row that is no triple");
     }
-    Term text = solution.get("text");
-    String datatype = object.datatype();
-    if (text != null && datatype != null && !text.text().isEmpty()) {
-      object = Term.typed(text.text(), datatype);
-    }
     terms[0].set(subject);
     terms[1].set(predicate);
-    terms[2].set(object);
+    terms[2].set(ExactValue.of(object, solution));
     for (Slice term : terms) {
       String problem = TermRules.problem(term);
       if (problem != null) {
-        throw endpoint.failed("it has a term that cannot be stored: " + problem);
+        throw endpoint.failed("it has a term that cannot be stored").quoting(problem);
       }
     }
     sink.accept(terms[0], terms[1], terms[2], null);
-  }
-
-  /** Fails unless the rows that were read, of which so many are distinct, are all its triples. */
-  void requireAll(long distinct) {
-    // A default graph that is a union may give a triple once for each graph.
-    if (paged >= 0
-        && distinct != paged
-        && distinct != count("SELECT DISTINCT ?s ?p ?o WHERE { " + triples + " }")) {
-      throw endpoint.failed(
-          "it counted %,d triples, and its pages had only %,d different ones"
-              .formatted(paged, distinct));
+    if (paged != null) {
+      spelling.set(Term.string(Long.toHexString(endpoint.spelling())));
+      paged.accept(terms[0], terms[1], terms[2], spelling);
     }
   }
 }

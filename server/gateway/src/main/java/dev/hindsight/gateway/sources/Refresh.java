@@ -12,6 +12,7 @@ import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.Time;
+import dev.hindsight.gateway.audit.WriteNotes;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.gateway.outbound.Credential;
@@ -26,10 +27,13 @@ import dev.hindsight.writer.BulkLoad;
 import dev.hindsight.writer.ReadsChanged;
 import dev.hindsight.writer.Write;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One refresh of a store. It runs on one thread, and any other may stop it. */
@@ -38,24 +42,39 @@ final class Refresh {
 
   private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The store's source is no longer the one that the refresh began with. */
+  /**
+   * The store's source, or the token of whoever asked, is not the one that the refresh began with.
+   */
   static final class Superseded extends HindsightException {
     Superseded() {
       super(ErrorCode.CONFLICT, "the source was changed, or another gateway has taken it over");
     }
   }
 
+  /**
+   * @param changes what the audit log says of its write; empty if it made none
+   * @param remarks what the store lacks or has anew, though the refresh succeeded
+   */
+  record Outcome(SourceStatus.Fresh fresh, Map<String, Object> changes, List<Remark> remarks) {}
+
+  /**
+   * @param names may be a store's data, and have no secret
+   */
+  record Remark(String ownWords, String names) {}
+
   private final Backend backend;
+  private final Collection<Mandate> mandates;
   private final Source source;
   private final Store store;
   private final Catalog first;
   private final Deadline deadline = Deadline.afterMillis(UploadedFiles.USUAL_TIMEOUT_MILLIS);
   private volatile @Nullable Downloads downloads;
   private volatile @Nullable HindsightException stopped;
-  private LongConsumer requireAll = _ -> {};
+  private List<String> leftOut = List.of();
 
   /** The source is that of the snapshot. */
-  Refresh(Backend backend, Source source, Catalog snapshot) {
+  Refresh(Backend backend, Source source, Catalog snapshot, Collection<Mandate> mandates) {
+    this.mandates = mandates;
     this.source = source;
     this.backend = backend;
     store = source.storeIn(snapshot);
@@ -63,7 +82,7 @@ final class Refresh {
   }
 
   /** After any failure but {@code WRITE_OUTCOME_UNKNOWN}, the store is unchanged. */
-  SourceStatus.Fresh run() {
+  Outcome run() {
     long beganNanos = ScaledTime.nanos();
     Credential credential = source.order().credential();
     Downloads from =
@@ -72,7 +91,7 @@ final class Refresh {
     int threads = source.order().dump() == null ? 1 : UploadedFiles.THREADS;
     try (StoreDifference difference = new StoreDifference(backend, store, null, threads, true)) {
       CompletableFuture<Void> fetched =
-          CompletableFuture.runAsync(() -> fetch(from, difference), backend.workers());
+          CompletableFuture.runAsync(() -> fetch(from, credential, difference), backend.workers());
       HindsightException failure = readStored(difference, first, fetched);
       Fiber.await(fetched);
       return commit(difference, failure, beganNanos);
@@ -85,18 +104,23 @@ final class Refresh {
     }
   }
 
-  private void fetch(Downloads from, StoreDifference difference) {
+  private void fetch(Downloads from, @Nullable Credential credential, StoreDifference difference) {
     QuadDifference quads = difference.quads();
     if (source.order().dump() != null) {
-      new DumpReader(backend, from, deadline)
-          .read(quads.wanted().stream().map(sink -> new Placing(difference, sink)).toList());
+      leftOut =
+          new DumpReader(backend, from, deadline)
+                  .read(quads.wanted().stream().map(sink -> new Placing(difference, sink)).toList())
+                  .stream()
+                  .map(name -> credential == null ? name : credential.hiddenIn(name))
+                  .toList();
       return;
     }
-    EndpointReader endpoint =
-        new EndpointReader(
-            from, source.order().graph(), () -> new Placing(difference, quads.wantedAnew()));
-    endpoint.read();
-    requireAll = endpoint::requireAll;
+    new EndpointReader(
+            from,
+            source.order().graph(),
+            () -> new Placing(difference, quads.wantedAnew()),
+            backend.scratch())
+        .read();
   }
 
   /** Puts triples in the store's own graph, and refuses the graphs of other stores. */
@@ -147,14 +171,18 @@ final class Refresh {
    * A reading that has failed, or is outdated, is made again for as long as a load waits for its
    * store. The source is not asked again.
    */
-  private SourceStatus.Fresh commit(
+  private Outcome commit(
       StoreDifference difference, @Nullable HindsightException firstFailure, long beganNanos) {
     HindsightException failure = firstFailure;
     long endNanos = Time.nanos() + TimeUnit.MILLISECONDS.toNanos(BulkLoad.PATIENCE_MILLIS);
     while (true) {
       if (failure == null) {
         try {
-          return write(difference, beganNanos);
+          Catalog now = snapshot();
+          if (difference.hasStored() || !StoreDifference.canCompare(now, store)) {
+            return write(difference, now, beganNanos);
+          }
+          failure = HindsightException.notApplied("the store could not be read", null);
         } catch (ReadsChanged changed) {
           failure = changed;
         }
@@ -182,9 +210,21 @@ final class Refresh {
     return source.equals(Source.of(catalog, source.store()));
   }
 
-  private SourceStatus.Fresh write(StoreDifference difference, long beganNanos) {
-    Catalog now = snapshot();
-    List<ReadSet.Setting> guard = List.of(ReadSet.Setting.in(now, Source.keyOf(store.name())));
+  /** The settings that must hold at the commit: the source, and the token of one who asked. */
+  private List<ReadSet.Setting> guardAt(Catalog now) {
+    Mandate mandate =
+        mandates.stream()
+            .filter(each -> each.holdsIn(now))
+            .findFirst()
+            .orElseThrow(Superseded::new);
+    return Stream.concat(
+            Stream.of(ReadSet.Setting.in(now, Source.keyOf(store.name()))),
+            mandate.grounds().stream())
+        .toList();
+  }
+
+  private Outcome write(StoreDifference difference, Catalog now, long beganNanos) {
+    List<ReadSet.Setting> guard = guardAt(now);
     boolean small = !difference.releasesPrefixes(now) && difference.isSmall();
     Write rest =
         (small ? Write.EMPTY : StoreDifference.clearing(now, store))
@@ -200,15 +240,32 @@ final class Refresh {
           small
               ? difference.fill(load, deadline::check)
               : difference.fillWhole(load, deadline::check);
-      requireAll.accept(counts.wanted());
+      boolean writes = counts.deleted() + counts.added() > 0;
+      Map<String, Object> changes = writes ? WriteNotes.of(rest, load, now) : Map.of();
       long version =
-          counts.deleted() + counts.added() == 0
-              ? snapshot().version()
-              : Fiber.await(load.commit(rest, deadline.remainingMillis()));
-      return new SourceStatus.Fresh(beganNanos, version, counts);
+          writes
+              ? Fiber.await(load.commit(rest, deadline.remainingMillis()))
+              : snapshot().version();
+      return new Outcome(
+          new SourceStatus.Fresh(beganNanos, version, counts), changes, remarksOn(difference));
     } finally {
       load.abort();
     }
+  }
+
+  private List<Remark> remarksOn(StoreDifference difference) {
+    List<Remark> remarks = new ArrayList<>();
+    if (difference.quads().unmatchedQuads() > 0) {
+      remarks.add(
+          new Remark(
+              "%,d statements got new blank nodes, since the gateway's heap is too small to compare them"
+                  .formatted(difference.quads().unmatchedQuads()),
+              ""));
+    }
+    if (!leftOut.isEmpty()) {
+      remarks.add(new Remark("parts of the dump were left out", String.join(", ", leftOut)));
+    }
+    return remarks;
   }
 
   /** Stops it if its server is silent, or its source has changed by a later version. */

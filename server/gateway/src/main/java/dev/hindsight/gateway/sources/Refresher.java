@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.FollowedStores;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
@@ -33,6 +32,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -86,11 +86,15 @@ public final class Refresher implements Network.Handler, AutoCloseable {
   /** By store. Two gateways that cannot reach each other thus come to let one of them finish. */
   private final Map<String, Takeovers> takeovers = new ConcurrentHashMap<>();
 
-  public Refresher(Backend backend, StatusBoard board, AuditLog audit) {
+  /**
+   * @param confined gives the mask of the stores whose data no gateway may keep
+   */
+  public Refresher(
+      Backend backend, StatusBoard board, AuditLog audit, ToLongFunction<Catalog> confined) {
     network = backend.network();
     this.board = board;
     ledger = backend.ledger();
-    queue = new RefreshQueue(backend, board, audit, network.self());
+    queue = new RefreshQueue(backend, board, audit, confined, network.self());
   }
 
   public void start() {
@@ -126,7 +130,7 @@ public final class Refresher implements Network.Handler, AutoCloseable {
           () -> interval != null && board.of(source).isDue(interval, ScaledTime.nanos());
       if (source.gateway().equals(network.self())) {
         queue.nextIf(source.store(), due);
-      } else if (board.watches(source.gateway()) && due.getAsBoolean()) {
+      } else if (due.getAsBoolean() && Fiber.await(board.lookAfter(source.gateway()))) {
         Fiber.await(takeOverIfSilent(source, snapshot));
       }
     }
@@ -142,12 +146,7 @@ public final class Refresher implements Network.Handler, AutoCloseable {
       return CompletableFuture.completedFuture(true);
     }
     return ledger
-        .amendAtOnce(
-            source
-                .takenBy(network.self())
-                .asSetting()
-                .onlyIf(
-                    List.of(ReadSet.Setting.in(snapshot, Source.keyOf(source.store()))), snapshot))
+        .amendAtOnce(source.takeover(network.self(), snapshot))
         .thenRun(
             () -> {
               takeovers.put(source.store(), new Takeovers(sequence, earlier + 1));
@@ -170,8 +169,10 @@ public final class Refresher implements Network.Handler, AutoCloseable {
     boolean unanswered = false;
     for (Catalog snapshot = call.catalog(); ; snapshot = call.renewCatalog()) {
       Source source = Source.required(snapshot, store);
+      call.rights().writableStore(snapshot.layout(), store);
+      Mandate mandate = new Mandate(call.backend().callers().grounds(call.caller(), snapshot));
       exchange.outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
-      byte[] bytes = exchange.await(poll(source, ticket));
+      byte[] bytes = exchange.await(poll(source, ticket, mandate));
       Decoder in = new Decoder(bytes);
       switch (bytes.length == 0 ? null : in.oneOf(Reply.values())) {
         case RUNNING -> {}
@@ -202,8 +203,11 @@ public final class Refresher implements Network.Handler, AutoCloseable {
   }
 
   /** Gives no bytes if the source's gateway does not answer. */
-  private CompletableFuture<byte[]> poll(Source source, long ticket) {
-    byte[] request = new Encoder().number(REFRESH).string(source.store()).fixed(ticket).toBytes();
+  private CompletableFuture<byte[]> poll(Source source, long ticket, Mandate mandate) {
+    byte[] request =
+        mandate
+            .encode(new Encoder().number(REFRESH).string(source.store()).fixed(ticket))
+            .toBytes();
     return source.gateway().equals(network.self())
         ? handle(request)
         : network
@@ -219,7 +223,7 @@ public final class Refresher implements Network.Handler, AutoCloseable {
       return CompletableFuture.completedFuture(board.answer());
     }
     String store = in.string();
-    return requireNonNull(tickets.get(in.fixed(), _ -> queue.next(store)))
+    return requireNonNull(tickets.get(in.fixed(), _ -> queue.next(store, Mandate.decode(in))))
         .handle(Refresher::replyOf)
         .completeOnTimeout(begin(Reply.RUNNING).toBytes(), POLL_MILLIS, TimeUnit.MILLISECONDS);
   }

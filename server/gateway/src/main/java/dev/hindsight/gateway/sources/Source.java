@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.FollowedStores;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -69,16 +70,10 @@ public record Source(String store, SourceOrder order, long id, String gateway, l
     return source;
   }
 
-  /**
-   * The credential that {@code SERVICE} may send to an endpoint, for a caller who reads the stores
-   * in a mask. It blocks.
-   */
-  public static @Nullable Credential credentialFor(
-      @Nullable Catalog catalog, String endpoint, long stores) {
+  /** The credential of a source with exactly this endpoint, if there is one. It blocks. */
+  public static @Nullable Credential credentialFor(@Nullable Catalog catalog, String endpoint) {
     for (Source source : catalog == null ? List.<Source>of() : allIn(catalog)) {
-      if (endpoint.equals(source.order.endpoint())
-          && source.order.credentialFile() != null
-          && (source.storeIn(requireNonNull(catalog)).mask() & stores) != 0) {
+      if (endpoint.equals(source.order.endpoint()) && source.order.credentialFile() != null) {
         return source.order.credential();
       }
     }
@@ -98,8 +93,11 @@ public record Source(String store, SourceOrder order, long id, String gateway, l
         : new Source(store, order, random.nextLong(), gateway, random.nextLong());
   }
 
-  Source takenBy(String other) {
-    return new Source(store, order, id, other, ThreadLocalRandom.current().nextLong());
+  /** Gives it to a gateway under a new term, unless it has changed since a snapshot. */
+  Change takeover(String taker, Catalog snapshot) {
+    return new Source(store, order, id, taker, ThreadLocalRandom.current().nextLong())
+        .asSetting()
+        .onlyIf(List.of(ReadSet.Setting.in(snapshot, keyOf(store))), snapshot);
   }
 
   public Store storeIn(Catalog catalog) {

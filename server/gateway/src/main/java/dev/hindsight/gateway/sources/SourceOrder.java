@@ -7,6 +7,7 @@ import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.access.Limits;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.outbound.CappedGraphs;
 import dev.hindsight.gateway.outbound.Credential;
 import dev.hindsight.rdf.TermRules;
 import java.io.IOException;
@@ -61,7 +62,7 @@ public record SourceOrder(
         !USER_INFO.matcher(address()).matches(),
         "the address must have no user or password; put those in a credential file");
     require(
-        !asksQuery(address()),
+        !CappedGraphs.asksQuery(address()),
         "the address has a query, whose answer may be cut short with no sign; give the endpoint alone");
     require(graph == null || dump == null, "only an endpoint takes a graph");
     if (graph != null) {
@@ -75,10 +76,6 @@ public record SourceOrder(
     require(
         interval == null || oldest == null || oldest.compareTo(interval) > 0,
         "the greatest age must be longer than the time between refreshes");
-  }
-
-  static boolean asksQuery(String address) {
-    return address.matches("(?s).*[?&]query=.*");
   }
 
   private static void require(boolean condition, String problem) {

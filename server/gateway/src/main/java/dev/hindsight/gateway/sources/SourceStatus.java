@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param sequence orders the statuses of a source
  * @param fresh the last refresh that has succeeded, if one is known
  * @param failures how many have failed since
- * @param failure why the last of those did, or the empty string
+ * @param failure why the last of those did. If there are none, a note on the success, or the empty
+ *     string
  * @param endedNanos when the last refresh ended
  */
 record SourceStatus(
@@ -29,16 +30,33 @@ record SourceStatus(
    */
   record Fresh(long beganNanos, long version, QuadDifference.Counts counts) {}
 
-  SourceStatus succeeded(Fresh now, long nowNanos) {
-    return new SourceStatus(nextSequence(), now, 0, "", nowNanos);
+  SourceStatus succeeded(Fresh now, String note, long nowNanos) {
+    return new SourceStatus(nextSequence(), now, 0, note, nowNanos);
   }
 
-  SourceStatus failed(String why, long nowNanos) {
-    return new SourceStatus(nextSequence(), fresh, failures + 1, why, nowNanos);
+  /**
+   * @param begun the {@link #nextSequence} from when the refresh began. So a gateway that has lost
+   *     the source since does not outrank the one that took it
+   */
+  SourceStatus failed(long begun, String why, long nowNanos) {
+    return merge(new SourceStatus(begun, fresh, failures + 1, why, nowNanos));
+  }
+
+  /** The later outcome, with the latest success that either knows of. */
+  SourceStatus merge(SourceStatus other) {
+    SourceStatus later = other.sequence > sequence ? other : this;
+    boolean fresher =
+        other.fresh != null && (fresh == null || other.fresh.beganNanos - fresh.beganNanos > 0);
+    return new SourceStatus(
+        later.sequence,
+        fresher ? other.fresh : fresh,
+        later.failures,
+        later.failure,
+        later.endedNanos);
   }
 
   /** The time of day lets a gateway that has missed some statuses outrank them all the same. */
-  private long nextSequence() {
+  long nextSequence() {
     return Math.max(sequence + 1, Time.epochMillis());
   }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -129,6 +130,20 @@ public final class StatusBoard {
     return neighbours.contains(gateway) || !gateways.contains(gateway);
   }
 
+  /**
+   * For a gateway whose refresh is due: says whether its silence is known as of this round. All
+   * that watch it may be gone, so a few others ask it in each round, and go on if it is silent.
+   */
+  CompletableFuture<Boolean> lookAfter(String gateway) {
+    if (watches(gateway)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    return silentSince.containsKey(gateway)
+            || ThreadLocalRandom.current().nextInt(gateways.size()) < MOST_ALL_ASKED
+        ? ask(gateway).thenApply(_ -> true)
+        : CompletableFuture.completedFuture(false);
+  }
+
   /** Asks one. It never fails. */
   CompletableFuture<?> ask(String gateway) {
     if (gateway.equals(network.self())) {
@@ -163,10 +178,7 @@ public final class StatusBoard {
 
   private void merge(Decoder in, long thenNanos) {
     for (int left = in.count(); left > 0; left--) {
-      byId.merge(
-          in.fixed(),
-          SourceStatus.decode(in, thenNanos),
-          (known, heard) -> heard.sequence() > known.sequence() ? heard : known);
+      byId.merge(in.fixed(), SourceStatus.decode(in, thenNanos), SourceStatus::merge);
     }
   }
 
@@ -233,6 +245,8 @@ public final class StatusBoard {
     }
     if (status.failures() > 0) {
       described.putAll(Json.object("failures", status.failures(), "error", status.failure()));
+    } else if (!status.failure().isEmpty()) {
+      described.put("note", status.failure());
     }
     return described;
   }

@@ -9,10 +9,9 @@ import dev.hindsight.core.Quad;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.outbound.CappedGraphs;
 import dev.hindsight.gateway.outbound.Fetcher;
-import dev.hindsight.rdf.Document;
 import dev.hindsight.rdf.QuadSink;
-import dev.hindsight.rdf.Syntax;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.update.Pending;
 import dev.hindsight.update.UpdateContext;
@@ -22,18 +21,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A call, as one attempt at its update sees it. */
 final class CallContext implements UpdateContext {
-  private static final String ACCEPT =
-      Stream.of(Syntax.values())
-          .filter(syntax -> syntax != Syntax.PATCH)
-          .map(Syntax::mediaType)
-          .collect(Collectors.joining(", "));
-
   private final Call call;
   private final Store store;
   private final Pending pending;
@@ -125,8 +116,7 @@ final class CallContext implements UpdateContext {
 
   private List<Quad> fetch(String address, Term usualGraph) {
     Fetcher.Fetched<byte[]> fetched =
-        call.backend().fetcher().fetch(address, ACCEPT, call.deadline());
-    Syntax syntax = UploadedFiles.syntaxOf(null, fetched.mediaType(), fetched.address().getPath());
+        call.backend().fetcher().fetch(address, RemoteFile.ACCEPT, call.deadline());
     List<Quad> quads = new ArrayList<>();
     QuadSink sink =
         (subject, predicate, object, graph) ->
@@ -139,12 +129,15 @@ final class CallContext implements UpdateContext {
                         graph == null ? usualGraph : graph.toTerm())));
     try (MemoryAccount.Holding body = call.exchange().memory().open()) {
       body.resize(fetched.body().length);
-      UploadedFiles.readerFor(call, omissions)
+      new RemoteFile(fetched)
           .read(
+              UploadedFiles.readerFor(call, omissions),
+              address,
               new ByteArrayInputStream(fetched.body()),
-              new Document(address, syntax, fetched.address().toString(), null)
-                  .delivered(fetched.delivery()),
               List.of(sink));
+    }
+    if (CappedGraphs.mayBeCut(fetched, fetched.body())) {
+      CappedGraphs.requireWhole(call.backend().fetcher(), fetched, quads.size(), call.deadline());
     }
     return quads;
   }

@@ -209,6 +209,11 @@ public final class StoreDifference implements AutoCloseable {
     flush.run();
   }
 
+  /** Whether the stored quads have been read, for the next filling of a load. */
+  public boolean hasStored() {
+    return compared != null;
+  }
+
   /** Whether the stored quads were read, and the difference is worth more than replacing all. */
   public boolean isSmall() {
     return compared != null
@@ -250,22 +255,33 @@ public final class StoreDifference implements AutoCloseable {
   /** Puts the difference into a load, and marks that as a replacement. */
   public QuadDifference.Counts fill(BulkLoad load, Runnable check) {
     load.replaces(store.id(), requireNonNullElse(graph, ShardChange.EVERY_GRAPH));
-    return drain(load, COMPARING_THREADS, check);
+    return drain(load, COMPARING_THREADS, sinks -> quads.drain(sinks, workers, check));
   }
 
   /**
    * Puts all the wanted quads into a load, which must clear the stored ones. Those count as deleted
-   * if they were read.
+   * if they were read, and lend their labels to the blank nodes that match theirs.
    */
   public QuadDifference.Counts fillWhole(BulkLoad load, Runnable check) {
     long cleared = compared == null ? 0 : storedQuads.sum();
+    if (compared == null) {
+      quads.forgetStored();
+    }
     compared = null;
-    quads.forgetStored();
-    long wanted = drain(load, quads.wanted().size(), check).wanted();
-    return new QuadDifference.Counts(wanted, cleared, wanted);
+    return drain(
+        load,
+        quads.wanted().size(),
+        sinks -> {
+          List<QuadSink> added = sinks.stream().map(QuadDifference.Sinks::added).toList();
+          long wanted = quads.drainWanted(added, workers, check);
+          return new QuadDifference.Counts(wanted, cleared, wanted);
+        });
   }
 
-  private QuadDifference.Counts drain(BulkLoad load, int threads, Runnable check) {
+  private QuadDifference.Counts drain(
+      BulkLoad load,
+      int threads,
+      Function<List<QuadDifference.Sinks>, QuadDifference.Counts> draining) {
     return onWorker(
         () -> {
           List<LoadInput> inputs = new ArrayList<>();
@@ -281,7 +297,7 @@ public final class StoreDifference implements AutoCloseable {
                 new QuadDifference.Sinks(
                     opened.apply(load.deleter()), opened.apply(load.inserter())));
           }
-          QuadDifference.Counts counts = quads.drain(sinks, workers, check);
+          QuadDifference.Counts counts = draining.apply(sinks);
           inputs.forEach(LoadInput::close);
           return counts;
         });

@@ -47,7 +47,7 @@ class StatusBoardTest {
         name -> boards.put(name, new StatusBoard(networkOf(name), names, folder.resolve(name))));
     Source source =
         new Source("a", new SourceOrder(null, null, null, null, null, null), 1, "g7", 0);
-    requireNonNull(boards.get("g7")).change(source, status -> status.failed("no", 0));
+    requireNonNull(boards.get("g7")).change(source, status -> status.failed(1, "no", 0));
 
     for (int round = 0; round < rounds; round++) {
       boards.forEach((name, board) -> answers.put(name, board.answer()));

@@ -48,7 +48,11 @@ final class ModelEndpoint implements Endpoints {
 
   @Override
   public Solutions select(
-      String endpoint, String query, long stores, Deadline deadline, MemoryAccount account) {
+      String endpoint,
+      String query,
+      boolean usesCredentials,
+      Deadline deadline,
+      MemoryAccount account) {
     if (!endpoint.equals(ADDRESS.text())) {
       throw new HindsightException(ErrorCode.SERVICE_FAILED, endpoint + " is down");
     }

@@ -24,6 +24,8 @@ final class MockSource implements AutoCloseable {
   /** What it makes of each query but a count. */
   volatile UnaryOperator<String> queries = UnaryOperator.identity();
 
+  volatile UnaryOperator<String> countQueries = UnaryOperator.identity();
+
   /** What it sends of each answer but a count. It still promises the length of the whole. */
   volatile UnaryOperator<String> answers = UnaryOperator.identity();
 
@@ -31,6 +33,28 @@ final class MockSource implements AutoCloseable {
   volatile String authorization;
 
   volatile String name = "mock";
+
+  /** Answers in its place, if it says true. */
+  volatile Detour detour = _ -> false;
+
+  interface Detour {
+    boolean takes(HttpExchange exchange) throws IOException;
+  }
+
+  /** Sends a whole answer, with the names and values of its headers, and says true. */
+  static boolean send(HttpExchange exchange, int status, byte[] body, String... headers)
+      throws IOException {
+    for (int at = 0; at < headers.length; at += 2) {
+      exchange.getResponseHeaders().add(headers[at], headers[at + 1]);
+    }
+    exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
+    exchange.getResponseBody().write(body);
+    return true;
+  }
+
+  static boolean redirect(HttpExchange exchange, int status, String to) throws IOException {
+    return send(exchange, status, new byte[0], "Location", to);
+  }
 
   MockSource() throws IOException {}
 
@@ -42,6 +66,9 @@ final class MockSource implements AutoCloseable {
     try (exchange) {
       String form =
           URLDecoder.decode(new String(exchange.getRequestBody().readAllBytes(), UTF_8), UTF_8);
+      if (detour.takes(exchange)) {
+        return;
+      }
       if (authorization != null
           && !authorization.equals(exchange.getRequestHeaders().getFirst("Authorization"))) {
         exchange.sendResponseHeaders(401, -1);
@@ -50,7 +77,7 @@ final class MockSource implements AutoCloseable {
       boolean asks = exchange.getRequestURI().getPath().equals("/sparql");
       boolean counts = form.contains("COUNT(");
       String query = form.replaceFirst("query=", "");
-      String whole = asks ? answer(counts ? query : queries.apply(query)) : turtle;
+      String whole = asks ? answer((counts ? countQueries : queries).apply(query)) : turtle;
       byte[] sent = (counts ? whole : answers.apply(whole)).getBytes(UTF_8);
       exchange.getResponseHeaders().add("Server", name);
       exchange

@@ -24,6 +24,12 @@ class RealSourcesTest {
       OnSmallCluster.numbered(2500)
           + "<urn:odd> <urn:q> \"true\"^^<%sboolean> .\n".formatted(XSD)
           + "<urn:odd> <urn:r> \"1.23456789012\"^^<%sdouble> .\n".formatted(XSD)
+          + "<urn:odd> <urn:d> \"0.30000000000000004\"^^<%sdouble> .\n".formatted(XSD)
+          + "<urn:odd> <urn:e> \"9.95\"^^<%sdouble> .\n".formatted(XSD)
+          + "<urn:odd> <urn:f> \"0.1\"^^<%sfloat> .\n".formatted(XSD)
+          + "<urn:odd> <urn:g> \"1.2345678\"^^<%sfloat> .\n".formatted(XSD)
+          + "<urn:odd> <urn:t> \"twin\" .\n<urn:odd> <urn:t> \"twin\"^^<%sstring> .\n"
+              .formatted(XSD)
           + "<urn:odd> <urn:r> \"\\u00e9\\n\\U0001F600\"@en-GB .\n"
           + "<urn:odd> <urn:a> _:x .\n_:x <urn:z> \"inner\" .\n";
 
@@ -39,9 +45,10 @@ class RealSourcesTest {
   }
 
   /** Store b gets the same triples by a load. */
-  private void startFor(OtherServer server) {
+  private void startFor(OtherServer... servers) {
     cluster = new SmallCluster(folder.resolve("cluster"));
-    client = cluster.gateway(null, List.of(), List.of(server.address()));
+    client =
+        cluster.gateway(null, List.of(), Stream.of(servers).map(OtherServer::address).toList());
     client.send("POST", "/load?store=b", "application/n-triples", DATA).ok();
   }
 
@@ -84,8 +91,12 @@ class RealSourcesTest {
     Path data = Files.writeString(folder.resolve("data.nt"), DATA);
     Path credential = Files.writeString(folder.resolve("credential"), "team:sesame93\n");
     try (OtherServer fuseki =
-        OtherServer.fuseki(folder.resolve("fuseki"), data, "team", "sesame93")) {
-      startFor(fuseki);
+            OtherServer.fuseki(folder.resolve("fuseki"), data, "team", "sesame93");
+        OtherServer proxy = OtherServer.nginx(folder.resolve("nginx"), "/", fuseki.address())) {
+      startFor(fuseki, proxy);
+      follow("--endpoint", proxy.address() + "ds/sparql", "--credential-file", credential);
+      assertHoldsAllAndKeepsIt();
+
       String endpoint = fuseki.address() + "ds/sparql";
       follow("--endpoint", endpoint, "--credential-file", credential);
       assertHoldsAllAndKeepsIt();
@@ -102,11 +113,64 @@ class RealSourcesTest {
     assertFails();
   }
 
+  private OtherServer filledVirtuoso() throws Exception {
+    OtherServer virtuoso = OtherServer.virtuoso(folder.resolve("virtuoso"));
+    Files.writeString(folder.resolve("virtuoso/data.nt"), DATA);
+    virtuoso.sql("DB.DBA.TTLP(file_to_string_output('data.nt'), '', 'urn:theirs');");
+    return virtuoso;
+  }
+
+  private Client.Reply load(String address) {
+    return client.update("LOAD <%s> INTO GRAPH <urn:loaded>".formatted(address));
+  }
+
+  @Test
+  void aVirtuosoWithAPasswordBehindNginx() throws Exception {
+    Path credential = Files.writeString(folder.resolve("credential"), "\uFEFFteam:sesame93\r\n");
+    try (OtherServer virtuoso = filledVirtuoso();
+        OtherServer proxy = OtherServer.nginx(folder.resolve("nginx"), "/", virtuoso.address());
+        OtherServer renaming =
+            OtherServer.nginx(
+                folder.resolve("other"), "/data", virtuoso.address() + "sparql-graph-crud")) {
+      virtuoso.sql(
+          "DB.DBA.USER_CREATE('team', 'sesame93'); GRANT SPARQL_SELECT TO \"team\";"
+              + "SPARQL INSERT DATA { GRAPH <urn:small> { <urn:a> <urn:p> 1 } };");
+      startFor(virtuoso, proxy, renaming);
+      for (OtherServer server : List.of(virtuoso, proxy)) {
+        follow(
+            "--endpoint",
+            server.address() + "sparql-auth",
+            "--graph",
+            "urn:theirs",
+            "--credential-file",
+            credential);
+        assertHoldsAllAndKeepsIt();
+      }
+      Files.writeString(credential, "team:wrong");
+      assertFails();
+
+      List<String> graphStores =
+          List.of(proxy.address() + "sparql-graph-crud", renaming.address() + "data");
+      for (String graphs : graphStores) {
+        follow("--dump", graphs + "?graph=urn:theirs");
+        assertFails();
+      }
+      client.send("DELETE", "/sources/a").ok();
+      for (String graphs : graphStores) {
+        assertEquals("502 SERVICE_FAILED", load(graphs + "?graph=urn:theirs").problem());
+        load(graphs + "?graph=urn:small").ok();
+      }
+      String construct =
+          proxy.address() + "sparql?query=CONSTRUCT+FROM+%3Curn:theirs%3E+WHERE%7B?s+?p+?o%7D";
+      assertEquals("502 SERVICE_FAILED", load(construct).problem());
+      assertEquals(1, client.rows("SELECT * { GRAPH <urn:loaded> { ?s ?p ?o } }").size());
+      load(construct + "LIMIT+999").ok();
+    }
+  }
+
   @Test
   void aVirtuosoThatEndsAnswersAtAThousandRows() throws Exception {
-    try (OtherServer virtuoso = OtherServer.virtuoso(folder.resolve("virtuoso"))) {
-      Files.writeString(folder.resolve("virtuoso/data.nt"), DATA);
-      virtuoso.sql("DB.DBA.TTLP(file_to_string_output('data.nt'), '', 'urn:theirs');");
+    try (OtherServer virtuoso = filledVirtuoso()) {
       startFor(virtuoso);
       follow("--endpoint", virtuoso.address() + "sparql", "--graph", "urn:theirs");
       assertHoldsAllAndKeepsIt();

@@ -6,112 +6,22 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.hindsight.conformance.Shell;
-import dev.hindsight.gateway.http.Json;
 import dev.hindsight.wire.Service;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Stores that follow a source, on gateways that need a token. */
-@Timeout(120)
-class SourcesTest {
-  private static final String ROOT = "root-token";
-  private static final String PASSWORD = "open sesame 93";
-  private static final String BASIC =
-      Base64.getEncoder().encodeToString(("team:" + PASSWORD).getBytes(UTF_8));
-  private static final List<String> GATEWAYS = List.of("g1", "g2");
-
-  @TempDir Path folder;
-  private MockSource source;
-  private SmallCluster cluster;
-  private Client one;
-  private Client two;
-
-  @BeforeEach
-  void start() throws IOException {
-    source = new MockSource();
-    source.turtle = triples(0, 30);
-    cluster = new SmallCluster(folder.resolve("cluster"));
-    startGateways();
-  }
-
-  private void startGateways() {
-    List<Client> gateways = cluster.gateways(GATEWAYS, ROOT, List.of(source.address()));
-    one = gateways.getFirst().token(ROOT);
-    two = gateways.getLast().token(ROOT);
-  }
-
-  @AfterEach
-  void stop() throws Exception {
-    source.close();
-    cluster.close();
-  }
-
-  private static String triples(int from, int to) {
-    return OnSmallCluster.numbered(to)
-        .lines()
-        .skip(from)
-        .map(line -> line + "\n")
-        .collect(Collectors.joining());
-  }
-
-  private Client holderOf(String grant) {
-    return new Client(two.url(), List.of()).token(one.issue(grant));
-  }
-
-  private String endpoint() {
-    return source.address() + "sparql";
-  }
-
-  private static Client.Reply set(Client at, Object... members) {
-    return at.send(
-        "PUT",
-        "/sources/a",
-        "application/json",
-        new String(Json.write(Json.object(members)), UTF_8));
-  }
-
-  private static Client.Reply refresh(Client at) {
-    return at.send("POST", "/sources/a/refresh");
-  }
-
-  private static JsonNode status(Client at) {
-    return at.get("/sources/a").ok().json();
-  }
-
-  private static long newest(Client at) {
-    return OnTwoClusters.version(at.query("ASK {}"));
-  }
-
-  private String credentialFile() throws IOException {
-    source.authorization = "Basic " + BASIC;
-    return Files.writeString(folder.resolve("credential"), "team:" + PASSWORD + "\n").toString();
-  }
-
-  private Shell command(Client at, Object... arguments) throws IOException {
-    Path token = Files.writeString(folder.resolve("token"), ROOT);
-    return Shell.run(
-        Stream.concat(Stream.of(arguments), Stream.of("--url", at.url(), "--token-file", token))
-            .toArray());
-  }
-
+class SourcesTest extends WithSource {
   @ParameterizedTest
   @CsvSource({"--endpoint, sparql", "--dump, all.ttl"})
   void aRefreshWritesTheDifferenceAndTakesNoVersionIfThereIsNone(String kind, String path)
@@ -263,8 +173,11 @@ class SourcesTest {
     assertEquals("[]", stranger.get("/sources").ok().body().strip());
     assertEquals("404 NOT_FOUND", stranger.get("/sources/a").problem());
     String asks = "SELECT ?o { SERVICE <%s> { <urn:s3> <urn:p> ?o } }".formatted(endpoint());
-    assertEquals(List.of("3"), writer.rows(asks));
-    assertEquals("502 SERVICE_FAILED", stranger.query(asks).problem());
+    assertEquals(List.of("3"), two.rows(asks));
+    for (Client other :
+        List.of(owner, writer, stranger, holderOf("{\"name\": \"all\", \"write\": [\"*\"]}"))) {
+      assertEquals("502 SERVICE_FAILED", other.query(asks).problem());
+    }
   }
 
   @Test
