@@ -197,7 +197,7 @@ final class LegacyLedger {
         () ->
             amend.change() instanceof Change.Setting setting && wasRefused(setting)
                 ? rules.abort(amend.id(), Outcome.Refused.invalid("past a limit of its release"))
-                : rules.amend(amend.id(), amend.change()));
+                : rules.amend(amend));
   }
 
   private boolean wasRefused(Change.Setting setting) {

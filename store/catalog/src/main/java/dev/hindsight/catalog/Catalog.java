@@ -374,8 +374,7 @@ public final class Catalog {
               });
       case Change.GuardedSetting(List<ReadSet.Setting> expected, Change.Setting setting) -> {
         if (!expected.stream().allMatch(read -> read.holdsIn(this))) {
-          throw new HindsightException(
-              ErrorCode.CONFLICT, "a token or setting has changed meanwhile; try again");
+          throw new HindsightException(ErrorCode.CONFLICT, Change.GuardedSetting.OUTDATED);
         }
         yield apply(setting);
       }

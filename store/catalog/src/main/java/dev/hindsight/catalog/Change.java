@@ -22,7 +22,10 @@ public sealed interface Change
   }
 
   /** Is refused unless some settings still have the values that were read. */
-  record GuardedSetting(List<ReadSet.Setting> expected, Setting setting) implements Change {}
+  record GuardedSetting(List<ReadSet.Setting> expected, Setting setting) implements Change {
+    /** The ledger sends this refusal with no mark but its words. */
+    public static final String OUTDATED = "a token or setting has changed meanwhile; try again";
+  }
 
   /** Takes the cluster to a level, unless it is past that. */
   record RaiseLevel(int level) implements Change {}

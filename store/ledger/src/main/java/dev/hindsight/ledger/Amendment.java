@@ -13,20 +13,25 @@ import java.util.concurrent.TimeUnit;
 /**
  * One change of the layout or of a setting, tried under a new id while its refusal will soon pass.
  */
-record Amendment(LedgerClient ledger, Change change) {
+record Amendment(LedgerClient ledger, Change change, String idempotencyKey) {
   private static final long REST_MILLIS = 25;
   private static final int TRIES_FOR_STORES = 120;
   private static final int TRIES_FOR_KEEPERS = 400;
 
-  CompletableFuture<Long> run() {
+  /** Gives {@link Outcome.Committed}, or with a key maybe {@link Outcome.Duplicate}. */
+  CompletableFuture<Outcome> run() {
     return attempt(1);
   }
 
-  CompletableFuture<Long> runOnce() {
+  CompletableFuture<Outcome> runOnce() {
     return attempt(Integer.MAX_VALUE);
   }
 
-  private CompletableFuture<Long> attempt(int tries) {
+  static long versionOf(Outcome committed) {
+    return ((Outcome.Committed) committed).version();
+  }
+
+  private CompletableFuture<Outcome> attempt(int tries) {
     return ledger
         .snapshot()
         .thenCompose(
@@ -34,11 +39,12 @@ record Amendment(LedgerClient ledger, Change change) {
                 ledger.submit(
                     new Command.Amend(
                         new WriteId(catalog.version(), ThreadLocalRandom.current().nextLong(), 0),
-                        change)))
+                        change,
+                        idempotencyKey)))
         .thenCompose(
             outcome -> {
               if (!(outcome instanceof Outcome.Refused refused)) {
-                return CompletableFuture.completedFuture(((Outcome.Committed) outcome).version());
+                return CompletableFuture.completedFuture(outcome);
               }
               int mostTries =
                   switch (refused.reason()) {
@@ -49,7 +55,10 @@ record Amendment(LedgerClient ledger, Change change) {
               if (tries >= mostTries) {
                 throw new HindsightException(
                     switch (refused.reason()) {
-                      case INVALID -> ErrorCode.BAD_REQUEST;
+                      case INVALID ->
+                          refused.message().equals(Change.GuardedSetting.OUTDATED)
+                              ? ErrorCode.CONFLICT
+                              : ErrorCode.BAD_REQUEST;
                       case UNAVAILABLE -> ErrorCode.WRITE_NOT_APPLIED;
                       default -> ErrorCode.NOT_READY;
                     },

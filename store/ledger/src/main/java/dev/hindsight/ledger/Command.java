@@ -103,8 +103,15 @@ public sealed interface Command {
   /**
    * Changes the layout, the level or a setting. Gives {@link Outcome.Committed}, or a refusal as
    * {@code INVALID}, {@code NOT_SETTLED} or {@code KEEPERS_CHANGING}.
+   *
+   * @param idempotencyKey as a {@link Commit}'s, so it may give {@link Outcome.Duplicate}. It is
+   *     empty below level 4
    */
-  record Amend(WriteId id, Change change) implements Command {}
+  record Amend(WriteId id, Change change, String idempotencyKey) implements Command {
+    public Amend(WriteId id, Change change) {
+      this(id, change, "");
+    }
+  }
 
   /**
    * Gives {@link Outcome.Done} once a store holds all that was executed before, and else {@link
@@ -193,7 +200,7 @@ public sealed interface Command {
   default long stores(Layout layout) {
     return switch (this) {
       case Commit commit -> layout.storesOf(commit.record.shards()) | commit.record.homeStores();
-      case Amend(_, LayoutChange change) -> change.stores(layout);
+      case Amend(_, LayoutChange change, _) -> change.stores(layout);
       case Barrier(int store) -> 1L << store;
       case Salvage salvage -> 1L << salvage.store;
       default -> 0;
@@ -202,7 +209,7 @@ public sealed interface Command {
 
   /** Whether it may change the {@link Roster}. */
   default boolean reconfigures() {
-    return this instanceof Amend(_, LayoutChange _)
+    return this instanceof Amend(_, LayoutChange _, _)
         || this instanceof Begin
         || this instanceof Rejoin;
   }

@@ -133,7 +133,15 @@ public interface LedgerClient extends AutoCloseable {
    * some seconds for stores that are down, and for new keepers to get the log.
    */
   default CompletableFuture<Long> amend(Change change) {
-    return new Amendment(this, change).run();
+    return amend(change, "").thenApply(Amendment::versionOf);
+  }
+
+  /**
+   * The same with an idempotency key, which must be empty below level 4. It gives {@link
+   * Outcome.Committed}, or {@link Outcome.Duplicate} if the key has been used.
+   */
+  default CompletableFuture<Outcome> amend(Change change, String idempotencyKey) {
+    return new Amendment(this, change, idempotencyKey).run();
   }
 
   /**
@@ -141,7 +149,7 @@ public interface LedgerClient extends AutoCloseable {
    * meanwhile.
    */
   default CompletableFuture<Long> amendAtOnce(Change change) {
-    return new Amendment(this, change).runOnce();
+    return new Amendment(this, change, "").runOnce().thenApply(Amendment::versionOf);
   }
 
   @Override

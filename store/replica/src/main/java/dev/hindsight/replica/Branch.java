@@ -99,7 +99,7 @@ public final class Branch implements KeptLog.Observer {
     }
     String when =
         "version %d, at %s".formatted(version, Instant.ofEpochMilli(entry.content().millis()));
-    if (command instanceof Command.Amend(_, LayoutChange.DropStore(String name))
+    if (command instanceof Command.Amend(_, LayoutChange.DropStore(String name), _)
         && name.equals(store)) {
       writes.add(new Written(version, false, when + ", which dropped the store"));
     } else if (command instanceof Command.Commit commit) {

@@ -80,9 +80,9 @@ final class Branch implements KeptLog.Observer {
     boolean changed = after.version() > before.version();
     switch (command) {
       case Command.Commit commit when changed -> add(commit, entry, (Outcome.Committed) outcome);
-      case Command.Amend(_, LayoutChange.AddStore added) when changed ->
+      case Command.Amend(_, LayoutChange.AddStore added, _) when changed ->
           births.put(added.name(), entry.position());
-      case Command.Amend(_, LayoutChange.DropStore dropped) when changed ->
+      case Command.Amend(_, LayoutChange.DropStore dropped, _) when changed ->
           births.remove(dropped.name());
       case Command.Commit commit when outcome instanceof Outcome.Refused ->
           refused.add(commit.record().id());

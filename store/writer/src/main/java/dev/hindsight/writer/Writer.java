@@ -130,12 +130,12 @@ public final class Writer implements AutoCloseable {
 
   /** Makes a store the home of all new graphs under a prefix. It fails like {@link #write}. */
   public CompletableFuture<Long> claim(GraphHomes.Claim claim) {
-    return claim(claim, "");
+    return claim(claim, Write.EMPTY);
   }
 
-  /** Claims a prefix under an idempotency key. */
-  public CompletableFuture<Long> claim(GraphHomes.Claim claim, String key) {
-    return claims.claim(List.of(claim), Write.EMPTY.withIdempotencyKey(key));
+  /** Claims a prefix with a write that has no quads, such as one with an idempotency key. */
+  public CompletableFuture<Long> claim(GraphHomes.Claim claim, Write rest) {
+    return claims.claim(List.of(claim), rest);
   }
 
   /**

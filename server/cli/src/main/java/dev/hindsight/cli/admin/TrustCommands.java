@@ -1,8 +1,14 @@
 package dev.hindsight.cli.admin;
 
+import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.SchemaGraphs;
+import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.local.LocalCluster;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
+import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.node.config.Secrets;
@@ -48,11 +54,11 @@ final class TrustCommands {
       boolean needRestart = options.needRestart(former);
       List<Term> graphs =
           PolicyOptions.replacing(List.of(), schema).stream().map(TermRules::iri).toList();
-      cluster.reconfigure(present -> options.publishedOver(present, reconfiguration));
       if (schema != null) {
-        Fiber.await(reconfiguration.operator().ledger().amend(SchemaGraphs.asSetting(graphs)));
+        setSchema(reconfiguration.operator().ledger(), graphs);
         System.out.println("Reasoning follows this schema from the next query on.");
       }
+      cluster.reconfigure(present -> options.publishedOver(present, reconfiguration));
       Settings next = cluster.config().settings();
       System.out.println(
           "Every gateway has the present origins, addresses, proxies, sign-on and clients' limits.");
@@ -63,6 +69,17 @@ final class TrustCommands {
             "Nodes read the other settings from " + ClusterConfig.FILE_NAME + " as they start.");
       }
     }
+  }
+
+  /** The schema travels with the data, so a standby and a retired primary refuse it. */
+  private static void setSchema(LedgerClient ledger, List<Term> graphs) {
+    Catalog catalog = Fiber.await(ledger.snapshot());
+    String objection = Standby.objection(catalog, null);
+    if (objection != null) {
+      throw new HindsightException(ErrorCode.STANDBY, objection);
+    }
+    List<ReadSet.Setting> unretired = List.of(ReadSet.Setting.in(catalog, Standby.SETTING));
+    Fiber.await(ledger.amend(SchemaGraphs.asSetting(graphs).onlyIf(unretired, catalog)));
   }
 
   @Command(name = "renew", description = "Issue new keys and certificates for nodes.")

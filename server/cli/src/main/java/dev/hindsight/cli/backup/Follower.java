@@ -162,7 +162,7 @@ final class Follower {
           heldVersion = state.version();
           if (origin != null && !origin.equals(given)) {
             requireSamePrimary(state);
-            origin.giveSettings(client, given);
+            origin.giveSettings(standby.stepping(state, state), given);
             given = origin;
           }
           if (origin != null && state.era() != 0 && !origin.addresses().equals(noted)) {

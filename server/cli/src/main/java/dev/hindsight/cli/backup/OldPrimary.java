@@ -55,7 +55,7 @@ final class OldPrimary {
     if (standby.status().required().following()) {
       Restore.requireAll(
           Backup.stores(client, null).keySet(), Backup.stores(standby.client(), null).keySet());
-      Origin.of(client).giveSettings(standby.client(), null);
+      giveSettings(standby);
     }
     StandbyClient own = new StandbyClient(client);
     Standby state = own.status().state();
@@ -72,6 +72,8 @@ final class OldPrimary {
   void handOver(StandbyClient standby) throws IOException {
     AtomicBoolean leased = new AtomicBoolean();
     if (standby.status().required().following()) {
+      // It may have acknowledged more of them until it was retired.
+      giveSettings(standby);
       giveLastWrites(standby);
       standby.advance(
           status -> {
@@ -88,6 +90,15 @@ final class OldPrimary {
       System.err.println(
           "It answers queries for some more seconds, while its readers move. Writes to this cluster wait until then.");
     }
+  }
+
+  private void giveSettings(StandbyClient standby) throws IOException {
+    Origin origin = Origin.of(client);
+    standby.advance(
+        status -> {
+          origin.giveSettings(standby.stepping(status.required(), status.required()), null);
+          return false;
+        });
   }
 
   private void giveLastWrites(StandbyClient standby) throws IOException {

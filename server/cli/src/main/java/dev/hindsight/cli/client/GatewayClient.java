@@ -260,7 +260,15 @@ public final class GatewayClient implements AutoCloseable {
 
   /** An empty body is a missing node. */
   public JsonNode json(HttpRequest.Builder request) throws IOException {
-    return json(request, 0);
+    if (!request.build().method().equals("GET")) {
+      return json(request, 0);
+    }
+    // Most commands begin with a listing, which a busy gateway may refuse for a moment.
+    return Transfers.withRetries(
+        "Asking again",
+        failure ->
+            failure instanceof HindsightException known && known.code() == ErrorCode.OVERLOADED,
+        () -> json(request, 0));
   }
 
   /** The JSON answer to a load of so many bytes, which takes its time. */

@@ -39,6 +39,9 @@ public final class Call implements AutoCloseable {
   public static final AsciiString VERSION = AsciiString.cached("Hindsight-Version");
   public static final long USUAL_TIMEOUT_MILLIS = Exchange.USUAL_TIMEOUT_MILLIS;
 
+  /** The listed state of a read that waits for its answer to change. */
+  public static final String WATCHING = "watching";
+
   private static final int LISTED_CHARACTERS = 2000;
 
   /** Without a token, programs on one machine are still told apart by what they call themselves. */
@@ -53,7 +56,7 @@ public final class Call implements AutoCloseable {
   private boolean hadSnapshot;
   private ReadScope scope = ReadScope.WHOLE;
   private @Nullable Deadline deadline;
-  private final long id = ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+  private final long id;
   private final CallJob job;
   private final Limits limits;
   private boolean loggedIfSlow;
@@ -68,6 +71,7 @@ public final class Call implements AutoCloseable {
   private long snapshotNanos;
   private volatile String text = "";
   private volatile boolean cancelled;
+  private volatile boolean watching;
   private volatile @Nullable CallAccess access;
 
   /** Refuses a caller with no valid token. */
@@ -80,11 +84,17 @@ public final class Call implements AutoCloseable {
    *     on
    */
   public Call(Backend backend, Exchange exchange, boolean mayReuse) {
+    this(backend, exchange, mayReuse, null);
+  }
+
+  /** {@code first} is the call of the same request whose caller, term and id it shares, if any. */
+  private Call(Backend backend, Exchange exchange, boolean mayReuse, @Nullable Call first) {
     this.mayReuse = mayReuse;
     this.backend = backend;
     this.exchange = exchange;
-    caller = backend.callers().recognise(exchange, this::catalog);
-    term = TokenTerm.of(caller, exchange);
+    id = first != null ? first.id : ThreadLocalRandom.current().nextLong(Long.MAX_VALUE);
+    caller = first != null ? first.caller : backend.callers().recognise(exchange, this::catalog);
+    term = first != null ? first.term : TokenTerm.of(caller, exchange);
     client =
         caller.isAnonymous() || caller.isRoot()
             ? new Anonymous(exchange.client(), exchange.header(HttpHeaderNames.USER_AGENT))
@@ -277,8 +287,7 @@ public final class Call implements AutoCloseable {
    */
   public void enter(
       Admission.Kind kind, String description, long usualTimeoutMillis, Runnable check) {
-    long timeoutMillis = limits.cut(parameters().millis("timeout", usualTimeoutMillis));
-    job.enter(kind, timeoutMillis, () -> begin(description, check));
+    job.enter(kind, timeoutMillis(usualTimeoutMillis), () -> begin(description, check));
     // Transfers of whole graphs are slow by nature.
     loggedIfSlow = usualTimeoutMillis == USUAL_TIMEOUT_MILLIS;
   }
@@ -312,13 +321,53 @@ public final class Call implements AutoCloseable {
     }
   }
 
+  private long timeoutMillis(long usual) {
+    return limits.cut(parameters().millis("timeout", usual));
+  }
+
   private void begin(String description, Runnable check) {
     deadline = exchange.limitTo(TimeUnit.NANOSECONDS.toMillis(timeoutNanos()));
+    list(description);
+    check.run();
+  }
+
+  /** Starts the clock of a call that must not wait behind others, and so passes no admission. */
+  public void startClock(long usualTimeoutMillis) {
+    long millis = timeoutMillis(usualTimeoutMillis);
+    job.limitTo(millis);
+    deadline = exchange.limitTo(millis);
+  }
+
+  /** Lists it as running, so that it can be cancelled and renewed, and ends with its token. */
+  public void list(String description) {
     text = description;
     if (listing == null) {
       listing = backend.running().add(this);
     }
-    check.run();
+  }
+
+  /** Whether it has a deadline, or leaves that to its runs. */
+  public boolean isTimed() {
+    return deadline != null || watching;
+  }
+
+  /**
+   * Lists a read that waits for its answer to change. From now on it works only in its {@linkplain
+   * #nextRun runs}, each of which is held to the rights of its own time.
+   */
+  public void watch(String description) {
+    watching = true;
+    access = null;
+    list(description);
+  }
+
+  boolean isWatching() {
+    return watching;
+  }
+
+  /** A call for one run of a read that waits. The caller closes it. */
+  public Call nextRun() {
+    return new Call(backend, exchange, false, this);
   }
 
   /** See {@link CallJob#screen}. */
@@ -395,7 +444,9 @@ public final class Call implements AutoCloseable {
   /** Stops the call. Any thread may ask. */
   public void cancel() {
     cancelled = true;
-    deadline().cancel();
+    if (deadline != null) {
+      deadline.cancel();
+    }
     exchange
         .loop()
         .execute(
@@ -416,7 +467,7 @@ public final class Call implements AutoCloseable {
         "seconds",
         TimeUnit.NANOSECONDS.toMillis(exchange.ageNanos()) / 1000.0,
         "state",
-        cancelled ? "cancelled" : job.isWaiting() ? "waiting" : "running",
+        cancelled ? "cancelled" : watching ? WATCHING : job.isWaiting() ? "waiting" : "running",
         "caller",
         caller.name(),
         "client",

@@ -42,9 +42,13 @@ public final class CallJob extends Job {
     exchange.recipient().is(client);
   }
 
+  void limitTo(long timeoutMillis) {
+    timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+  }
+
   /** Lets the request in or refuses it, runs {@code placed}, and waits for the loop. */
   void enter(Admission.Kind kind, long timeoutMillis, Runnable placed) {
-    timeoutNanos = TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    limitTo(timeoutMillis);
     if (kind == Admission.Kind.LIGHT && mayRefuse()) {
       exchange.recipient().checkRoom();
     }

@@ -83,8 +83,9 @@ public final class RunningCalls {
     return slow;
   }
 
+  /** How many are at work, or wait for their turn. */
   public int size() {
-    return calls().size();
+    return (int) calls().stream().filter(call -> !call.isWatching()).count();
   }
 
   /** The snapshots that the calls of at least this age read. */
@@ -96,13 +97,18 @@ public final class RunningCalls {
         .toList();
   }
 
-  /** By id, oldest first: those of the caller with this identity, or with null, everyone's. */
+  /**
+   * By id: those of the caller with this identity, or with null, everyone's. The oldest come first,
+   * and reads that only watch for a change last.
+   */
   public Map<String, Call> of(@Nullable String owner) {
     Map<String, Call> visible = new LinkedHashMap<>();
     calls().stream()
         .filter(call -> owner == null || call.caller().identity().equals(owner))
-        .sorted(Comparator.comparingLong(call -> call.exchange().arrivalNanos()))
-        .forEach(call -> visible.put(call.id(), call));
+        .sorted(
+            Comparator.comparing(Call::isWatching)
+                .thenComparingLong(call -> call.exchange().arrivalNanos()))
+        .forEach(call -> visible.putIfAbsent(call.id(), call));
     return visible;
   }
 }

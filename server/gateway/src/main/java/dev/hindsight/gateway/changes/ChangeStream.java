@@ -71,7 +71,7 @@ public final class ChangeStream {
 
   public void serve(Call call) {
     Exchange exchange = call.exchange();
-    exchange.allow("GET");
+
     Parameters given = call.parameters();
     given.allow(PARAMETERS);
     long since = version("since", given.required("since"));

@@ -6,20 +6,18 @@ import static java.util.Objects.requireNonNull;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.QuerySettings;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.write.SettingWriter;
 import dev.hindsight.wire.Fiber;
 import io.netty.buffer.ByteBufUtil;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -114,10 +112,10 @@ public final class Definitions {
    * @param owner null to keep the present one, or for a new name the caller
    */
   public static boolean put(Call call, String name, String text, @Nullable String owner) {
-    return null
-        == change(
+    return change(
             call,
             name,
+            text,
             (catalog, before) -> {
               String holder =
                   owner != null
@@ -133,57 +131,50 @@ public final class Definitions {
               requireWithin(head.length() <= MOST_OWNER_CHARACTERS, "the owner's name is too long");
               requireRoom(catalog, name, text);
               return head + "\n" + text;
-            });
+            })
+        .created();
   }
 
-  /** Says whether there was such a query. It waits. */
-  public static boolean remove(Call call, String name) {
-    return change(call, name, (_, _) -> null) != null;
+  /** It waits, and fails if there is no such query. */
+  public static void remove(Call call, String name) {
+    change(
+        call,
+        name,
+        "",
+        (_, before) -> {
+          if (before == null) {
+            throw noSuchQuery(name);
+          }
+          return null;
+        });
   }
 
-  private interface Edit {
-    @Nullable String apply(Catalog catalog, @Nullable String before);
+  public static HindsightException noSuchQuery(String name) {
+    return new HindsightException(
+        ErrorCode.NOT_FOUND, "there is no query named %.100s".formatted(name));
   }
 
-  /** Gives the value that it first found. It fails if the caller's token ends before the change. */
-  private static @Nullable String change(Call call, String name, Edit edit) {
-    String key = QuerySettings.PREFIX + name;
-    Catalog catalog = call.renewCatalog();
-    String first = valueIn(catalog, name);
-    for (; ; catalog = call.renewCatalog()) {
-      if (catalog.level() < Release.THIRD_LEVEL) {
-        throw new HindsightException(
-            ErrorCode.UNSUPPORTED,
-            "named queries need level 3; finish the upgrade with 'hindsight cluster upgrade --finish'");
-      }
-      String before = valueIn(catalog, name);
-      call.rights()
-          .require(
-              before == null
-                  || call.rights().admin() == Rights.ALL
-                  || holders(call).contains(headIn(before).owner),
-              "change the query " + name + ", which another has stored");
-      String after = edit.apply(catalog, before);
-      List<ReadSet.Setting> grounds =
-          new ArrayList<>(call.backend().callers().grounds(call.caller(), catalog));
-      grounds.add(ReadSet.Setting.in(catalog, key));
-      try {
-        long version = catalog.version();
-        if (!Objects.equals(before, after)) {
-          call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
-          Change setting =
-              new Change.Setting(key, Objects.requireNonNullElse(after, ""))
-                  .onlyIf(grounds, catalog);
-          version = Fiber.await(call.backend().ledger().amend(setting));
-        }
-        call.exchange().response().header(Call.VERSION, version);
-        return first;
-      } catch (HindsightException failure) {
-        if (failure.code() != ErrorCode.CONFLICT) {
-          throw failure;
-        }
-      }
-    }
+  /** Only its owner, or an administrator of every store, may change a query. */
+  private static SettingWriter.Result change(
+      Call call, String name, String body, SettingWriter.Edit edit) {
+    return SettingWriter.change(
+        call,
+        QuerySettings.PREFIX + name,
+        body,
+        (snapshot, before) -> {
+          if (snapshot.level() < Release.THIRD_LEVEL) {
+            throw new HindsightException(
+                ErrorCode.UNSUPPORTED,
+                "named queries need level 3; finish the upgrade with 'hindsight cluster upgrade --finish'");
+          }
+          call.rights()
+              .require(
+                  before == null
+                      || call.rights().admin() == Rights.ALL
+                      || holders(call).contains(headIn(before).owner),
+                  "change the query " + name + ", which another has stored");
+          return edit.apply(snapshot, before);
+        });
   }
 
   private static List<String> holders(Call call) {

@@ -9,6 +9,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.gateway.access.AccessChangeFeed;
+import dev.hindsight.gateway.access.Callers;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.access.TokenOrder;
 import dev.hindsight.gateway.access.Tokens;
@@ -38,38 +39,32 @@ record AdminRoutes(
   private static final long USUAL_SEARCH_MILLIS = 30_000;
   private static final int MAX_PREDICATES = 1000;
 
-  /** History holds every user's queries, so it is for administrators of the whole cluster. */
-  void shapes(Call call) {
-    Exchange exchange = call.exchange();
-    List<String> path = Route.segments(exchange, 2);
-    if (path.size() == 2 || path.equals(List.of("regret"))) {
-      exchange.allow("POST");
-    } else {
-      exchange.allow("GET", "HEAD");
-    }
-    Object answer;
-    if (path.isEmpty()) {
-      answer = learner.shapes();
-    } else if (path.equals(List.of("regret"))) {
-      long millis = call.parameters().millis("seconds", USUAL_SEARCH_MILLIS);
-      answer = learner.regret((int) Math.ceilDiv(millis, 1000), call.parameters().one("shape"));
-    } else if (path.size() == 1) {
-      answer = anywhere.run(new Order(Action.SHOW, path.getFirst()));
-    } else {
-      answer = steer(call, path.getFirst(), path.getLast());
-    }
-    exchange.response().json(200, answer);
+  Object searchForRegret(Call call) {
+    long millis = call.parameters().millis("seconds", USUAL_SEARCH_MILLIS);
+    return learner.regret((int) Math.ceilDiv(millis, 1000), call.parameters().one("shape"));
   }
 
-  private Object steer(Call call, String shape, String order) {
+  Object shape(String shape) {
+    return anywhere.run(new Order(Action.SHOW, shape));
+  }
+
+  Object pin(Call call, String shape) {
+    String plan = call.parameters().required("plan");
+    return steer(
+        call, "pin", shape, new Order(Action.PIN, shape, plan, call.parameters().one("class")));
+  }
+
+  Object unpin(Call call, String shape) {
+    return steer(
+        call, "unpin", shape, new Order(Action.UNPIN, shape, null, call.parameters().one("class")));
+  }
+
+  Object forget(Call call, String shape) {
+    return steer(call, "forget", shape, new Order(Action.FORGET, shape));
+  }
+
+  private Object steer(Call call, String order, String shape, Order change) {
     String only = call.parameters().one("class");
-    Order change =
-        switch (order) {
-          case "pin" -> new Order(Action.PIN, shape, call.parameters().required("plan"), only);
-          case "unpin" -> new Order(Action.UNPIN, shape, null, only);
-          case "forget" -> new Order(Action.FORGET, shape);
-          default -> throw Route.notFound(call.exchange());
-        };
     List<Object> answers = new ArrayList<>();
     IdempotencyKey.ofAdministration(
             call,
@@ -86,7 +81,7 @@ record AdminRoutes(
 
   /** The busiest predicates of each store that the caller may read, with the catalog's counts. */
   void predicates(Call call) {
-    Route.segments(call.exchange(), 0);
+
     Rights rights = call.rights();
     Catalog catalog = call.catalog();
     Map<String, Object> byStore = new LinkedHashMap<>();
@@ -123,7 +118,8 @@ record AdminRoutes(
         .toList();
   }
 
-  private void revoke(Call call, Rights rights, String name) {
+  Object revoke(Call call, String name) {
+    Rights rights = call.rights();
     Tokens tokens = call.backend().callers().tokens();
     Catalog catalog = call.catalog();
     call.backend().callers().salts().noteEarlierTokens(catalog);
@@ -152,37 +148,31 @@ record AdminRoutes(
       // It may be in force even if it is not acknowledged.
       news.announce(pending);
     }
+    return Map.of("revoked", name);
   }
 
-  void tokens(Call call) {
+  static Object listTokens(Call call) {
+    return Map.of("tokens", call.backend().callers().tokens().list(call.rights(), call.catalog()));
+  }
+
+  static void createToken(Call call) {
     Exchange exchange = call.exchange();
-    Tokens tokens = call.backend().callers().tokens();
-    Rights rights = call.rights();
-    List<String> path = Route.segments(exchange, 1);
-    if (!path.isEmpty()) {
-      exchange.allow("DELETE");
-      revoke(call, rights, path.getFirst());
-      exchange.response().json(200, Map.of("revoked", path.getFirst()));
-      return;
-    }
-    exchange.allow("GET", "HEAD", "POST");
-    if (exchange.method().equals("POST")) {
-      TokenOrder order = TokenOrder.read(exchange.bytes());
-      Catalog catalog = call.renewCatalog();
-      Tokens.Made made =
-          tokens.create(
-              call.caller(),
-              call.rights(),
-              catalog,
-              order,
-              call.backend().callers().defaultLimits(),
-              call.backend().callers().grounds(call.caller(), catalog));
-      exchange.notes().put("made", made.description());
-      Map<String, Object> answer = new LinkedHashMap<>(made.description());
-      answer.put("token", made.secret());
-      exchange.response().json(201, answer);
-    } else {
-      exchange.response().json(200, Map.of("tokens", tokens.list(rights, call.catalog())));
-    }
+    TokenOrder order = TokenOrder.read(exchange.bytes());
+    Catalog catalog = call.renewCatalog();
+    Callers callers = call.backend().callers();
+    Tokens.Made made =
+        callers
+            .tokens()
+            .create(
+                call.caller(),
+                call.rights(),
+                catalog,
+                order,
+                callers.defaultLimits(),
+                callers.grounds(call.caller(), catalog));
+    exchange.notes().put("made", made.description());
+    Map<String, Object> answer = new LinkedHashMap<>(made.description());
+    answer.put("token", made.secret());
+    exchange.response().json(201, answer);
   }
 }

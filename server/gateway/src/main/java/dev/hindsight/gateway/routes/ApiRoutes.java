@@ -35,27 +35,12 @@ final class ApiRoutes {
     this.sparql = sparql;
   }
 
-  void serve(Call call) {
-    Exchange exchange = call.exchange();
-    List<String> path = Route.segments(exchange, 2);
-    if (path.isEmpty()) {
-      list(call);
-    } else if (path.size() == 2) {
-      describe(call, path.getFirst(), path.getLast());
-    } else if (exchange.method().equals("PUT")) {
-      put(call, path.getFirst());
-    } else if (exchange.method().equals("DELETE")) {
-      delete(call, path.getFirst());
-    } else {
-      readForm(call);
-      sparql.waits().serve(call, new NamedRead(path.getFirst()));
-    }
+  void call(Call call, String name) {
+    readForm(call);
+    sparql.waits().serve(call, call.exchange().target(), new NamedRead(name));
   }
 
-  private void list(Call call) {
-    call.exchange().allow("GET", "HEAD");
-    ReadKind.LISTING.check(call.parameters());
-    call.enter(Admission.Kind.LIGHT, "/api", Call.USUAL_TIMEOUT_MILLIS);
+  void list(Call call) {
     List<Definition> all = definitions.all(call.catalog());
     long version = call.catalog().version();
     long characters = all.stream().mapToLong(each -> 1000 + each.value().length()).sum();
@@ -67,27 +52,19 @@ final class ApiRoutes {
         .send(200, HttpHeaderValues.APPLICATION_JSON, document);
   }
 
-  private void describe(Call call, String name, String aspect) {
-    if (!aspect.equals("text") && !aspect.equals("explain")) {
-      throw Route.notFound(call.exchange());
-    }
-    call.exchange().allow("GET", "HEAD");
-    call.enter(Admission.Kind.LIGHT, call.exchange().path(), Call.USUAL_TIMEOUT_MILLIS);
-    Definition definition = require(call, call.catalog(), name);
-    if (aspect.equals("text")) {
-      call.exchange()
-          .response()
-          .send(
-              200, SparqlRoutes.QUERY_TYPE + "; charset=utf-8", definition.text().getBytes(UTF_8));
-    } else {
-      QueryText text = bind(call, definition, ApiRoutes::isOptionOfExplanation);
-      call.exchange().response().json(200, call.carryThrough(() -> sparql.explain(call, text)));
-    }
+  void show(Call call, String name) {
+    byte[] text = require(call, call.catalog(), name).text().getBytes(UTF_8);
+    call.exchange().response().send(200, SparqlRoutes.QUERY_TYPE + "; charset=utf-8", text);
   }
 
-  private static void put(Call call, String name) {
+  void explain(Call call, String name) {
+    Definition definition = require(call, call.catalog(), name);
+    QueryText text = bind(call, definition, ApiRoutes::isOptionOfExplanation);
+    call.exchange().response().json(200, call.carryThrough(() -> sparql.explain(call, text)));
+  }
+
+  static void put(Call call, String name) {
     Exchange exchange = call.exchange();
-    WriteKind.NAME_QUERY.check(exchange);
     if (!Definitions.isName(name)) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
@@ -99,7 +76,7 @@ final class ApiRoutes {
       throw new HindsightException(
           ErrorCode.LIMIT_EXCEEDED, "a named query has at most 15,000 characters");
     }
-    call.enter(Admission.Kind.WRITE, "PUT " + exchange.path(), Call.USUAL_TIMEOUT_MILLIS);
+
     String owner = call.parameters().one("owner");
     if (owner != null) {
       call.require(Right.ADMIN_ALL);
@@ -109,12 +86,8 @@ final class ApiRoutes {
     exchange.response().json(isNew ? 201 : 200, Map.of("name", name));
   }
 
-  private static void delete(Call call, String name) {
-    WriteKind.OTHER_ADMINISTRATION.check(call.exchange());
-    call.enter(Admission.Kind.WRITE, "DELETE " + call.exchange().path(), Call.USUAL_TIMEOUT_MILLIS);
-    if (!Definitions.remove(call, name)) {
-      throw noSuchQuery(name);
-    }
+  static void delete(Call call, String name) {
+    Definitions.remove(call, name);
     call.exchange().response().json(200, Map.of("deleted", name));
   }
 
@@ -139,14 +112,9 @@ final class ApiRoutes {
     Definition found = definitions.find(catalog, name);
     if (found == null) {
       call.exchange().response().header(Call.VERSION, catalog.version());
-      throw noSuchQuery(name);
+      throw Definitions.noSuchQuery(name);
     }
     return found;
-  }
-
-  private static HindsightException noSuchQuery(String name) {
-    return new HindsightException(
-        ErrorCode.NOT_FOUND, "there is no query named %.100s".formatted(name));
   }
 
   /** Clients add names with an underscore to get past caches. */

@@ -15,7 +15,6 @@ import dev.hindsight.copy.placement.Membership;
 import dev.hindsight.copy.placement.Reporter;
 import dev.hindsight.copy.placement.ShapeDemand;
 import dev.hindsight.gateway.call.Call;
-import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.Served;
@@ -46,24 +45,24 @@ public record CopyRoutes(
     Demands demands,
     Views views) {
 
-  /** Groups show what all users ask for, so they are for administrators of the whole cluster. */
-  void serve(Call call) {
-    Exchange exchange = call.exchange();
-    List<String> path = Route.segments(exchange, 1);
-    Catalog catalog = call.catalog();
+  Map<String, Object> list(Call call) {
+    return overview(call.catalog(), groupsAt(call.catalog()), Reporter.survey(network, gateways));
+  }
+
+  private Groups groupsAt(Catalog catalog) {
     // A gateway that has had no query has not looked yet at whether everything fits.
     membership.assign(catalog, copies.sizes());
-    Groups groups = membership.groups(catalog);
-    if (path.isEmpty()) {
-      exchange.response().json(200, overview(catalog, groups, Reporter.survey(network, gateways)));
-      return;
-    }
+    return membership.groups(catalog);
+  }
+
+  Object show(Call call, String group) {
+    Groups groups = groupsAt(call.catalog());
     int number =
         IntStream.rangeClosed(1, groups.all().size())
-            .filter(each -> path.getFirst().equals(Integer.toString(each)))
+            .filter(each -> group.equals(Integer.toString(each)))
             .findAny()
-            .orElseThrow(() -> Route.notFound(exchange));
-    exchange.response().json(200, content(catalog, groups.all().get(number - 1)));
+            .orElseThrow(() -> Route.notFound(call.exchange()));
+    return content(call.catalog(), groups.all().get(number - 1));
   }
 
   Confinement confinement() {

@@ -64,11 +64,10 @@ final class GraphRoutes {
 
   void load(Call call) {
     Exchange exchange = call.exchange();
-    Route.segments(exchange, 0);
-    exchange.allow("POST");
+
     boolean replacing = call.parameters().flag("replace");
-    Commits commits =
-        beginUpload(call, replacing ? WriteKind.REPLACE_BY_FILES : WriteKind.LOAD_FILES);
+    (replacing ? WriteKind.REPLACE_BY_FILES : WriteKind.LOAD_FILES).check(exchange);
+    Commits commits = beginUpload(call);
     if (replacing && call.parameters().one("store") == null && graphOf(call) == null) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "name what is replaced, with store=NAME or graph=IRI");
@@ -94,34 +93,19 @@ final class GraphRoutes {
 
   void rollback(Call call) {
     Exchange exchange = call.exchange();
-    Route.segments(exchange, 0);
-    exchange.allow("POST");
+
     String to = call.parameters().one("to");
     if (call.parameters().one("store") == null || to == null || !to.matches("\\d{1,18}")) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "a rollback takes store=NAME and to=VERSION");
     }
-    Commits commits = beginUpload(call, WriteKind.ROLLBACK);
+    Commits commits = beginUpload(call);
     long version = Rollback.run(call, commits, Long.parseLong(to));
     exchange.response().json(200, Map.of("version", version));
   }
 
   void claim(Call call) {
     Exchange exchange = call.exchange();
-    if (exchange.path().equals("/claim/base")) {
-      inherit(call, "base", RestoredState::addGraphBase);
-      return;
-    }
-    if (exchange.path().equals("/claim/schema")) {
-      inherit(call, "schema", RestoredState::setSchema);
-      return;
-    }
-    if (exchange.path().equals("/claim/no-copy")) {
-      inherit(call, "no-copy", RestoredState::confine);
-      return;
-    }
-    Route.segments(exchange, 0);
-    exchange.allow("POST");
     String prefix = call.parameters().one("prefix");
     if (call.parameters().flag("take")) {
       take(call);
@@ -138,7 +122,7 @@ final class GraphRoutes {
           "a claim takes store=NAME, and prefix=TEXT of at most %d bytes or a body of _:LABEL"
               .formatted(GraphPrefix.MAX_BYTES));
     }
-    Commits commits = beginUpload(call, WriteKind.CLAIM);
+    Commits commits = beginUpload(call);
     LegacyStrayGraphs.requireNone(
         call.catalog(), LegacyStrayGraphs.putOff(call.catalog()), call.rights().read());
     long version =
@@ -149,9 +133,9 @@ final class GraphRoutes {
   }
 
   /** Takes over one setting of a backup's cluster, whose value is the body. */
-  private static void inherit(Call call, String name, ToLongBiFunction<Call, String> setting) {
+  static void inherit(Call call, String name, ToLongBiFunction<Call, String> setting) {
     Exchange exchange = call.exchange();
-    WriteKind.OTHER_ADMINISTRATION.check(exchange);
+
     String value = new String(exchange.bytes(), UTF_8);
     long version = setting.applyAsLong(call, value);
     exchange.notes().put(name, value);
@@ -171,7 +155,7 @@ final class GraphRoutes {
           ErrorCode.BAD_REQUEST,
           "take=true needs store=NAME, no prefix, and a graph's name on each line of the body");
     }
-    long version = GraphClaim.take(call, beginUpload(call, WriteKind.CLAIM), graphs);
+    long version = GraphClaim.take(call, beginUpload(call), graphs);
     call.exchange().response().json(200, Map.of("version", version));
   }
 
@@ -191,13 +175,8 @@ final class GraphRoutes {
         && given.one("update") == null;
   }
 
-  void data(Call call) {
-    call.exchange().allow("GET", "HEAD", "PUT", "POST", "DELETE");
-    switch (call.exchange().method()) {
-      case "PUT", "POST" -> upload(call);
-      case "DELETE" -> delete(call);
-      default -> waits.serve(call, this::read);
-    }
+  void read(Call call) {
+    waits.serve(call, Entry.description(call), this::run);
   }
 
   /** The graph that the request's path or parameters name, if any. */
@@ -224,7 +203,7 @@ final class GraphRoutes {
   }
 
   private static boolean isDirect(Exchange exchange) {
-    return !Route.segments(exchange, Integer.MAX_VALUE).isEmpty();
+    return !Route.segments(exchange.path()).isEmpty();
   }
 
   /** This cluster's own, and then those of the clusters whose data it has been given. */
@@ -270,14 +249,14 @@ final class GraphRoutes {
     }
   }
 
-  private Answer read(Call call, @Nullable Conditions conditions) {
+  private Answer run(Call call, @Nullable Conditions conditions) {
     Parameters given = call.parameters();
-    ReadKind.GRAPH.check(given);
+
     // With no other name for a graph, a store's name is that of its own.
     boolean named = given.one("graph") != null || isDirect(call.exchange());
     String only = given.one("only-store");
     call.readWithin(ReadScope.of(given, only == null && named ? given.one("store") : only));
-    call.enter(Admission.Kind.LIGHT, description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
+    call.enter(Admission.Kind.LIGHT, Entry.description(call), UploadedFiles.USUAL_TIMEOUT_MILLIS);
     return call.carryThrough(() -> answer(call, conditions));
   }
 
@@ -312,26 +291,26 @@ final class GraphRoutes {
             format -> filled.apply(new GraphAnswer(exchange, format, GraphAnswer.AS_SELECTED)));
   }
 
-  private void delete(Call call) {
+  void delete(Call call) {
     Exchange exchange = call.exchange();
-    WriteKind.DELETE_GRAPH.check(exchange);
+
     if (exchange.bytes().length > 0) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST,
           "DELETE drops a whole graph, and takes no body; to remove a file's triples, POST it with"
               + " delete=true");
     }
-    call.enter(Admission.Kind.WRITE, description(call), Call.USUAL_TIMEOUT_MILLIS);
+    call.enter(Admission.Kind.WRITE, Entry.description(call), Call.USUAL_TIMEOUT_MILLIS);
     Commits commits = new Commits(call, () -> IdempotencyKey.outlineOf(exchange));
     Term graph = requiredGraph(call);
     long version = call.carryThrough(() -> commits.drop(graph));
     exchange.response().json(200, Map.of("version", version));
   }
 
-  private void upload(Call call) {
+  void upload(Call call) {
     Exchange exchange = call.exchange();
     boolean replacing = exchange.method().equals("PUT");
-    Commits commits = beginUpload(call, replacing ? WriteKind.REPLACE_GRAPH : WriteKind.ADD_FILES);
+    Commits commits = beginUpload(call);
     Term graph = replacing ? requiredGraph(call) : graphOf(call);
     boolean deleting = call.parameters().flag("delete");
     UploadedFiles.Mode mode = replacing ? UploadedFiles.Mode.PUT : UploadedFiles.Mode.ADD;
@@ -360,12 +339,11 @@ final class GraphRoutes {
     exchange.response().json(result.created() ? 201 : 200, result.report());
   }
 
-  private Commits beginUpload(Call call, WriteKind kind) {
-    kind.check(call.exchange());
+  private Commits beginUpload(Call call) {
     Commits commits = new Commits(call, () -> IdempotencyKey.outlineOf(call.exchange()));
     call.enterLoad(
         likelyStore(call, commits),
-        description(call),
+        Entry.description(call),
         UploadedFiles.USUAL_TIMEOUT_MILLIS,
         readiness::unwritable);
     call.renewCatalog();
@@ -383,9 +361,5 @@ final class GraphRoutes {
     Catalog known = call.backend().ledger().latest();
     int home = graph == null || known == null ? -1 : known.home(Term.iri(graph));
     return home >= 0 ? home : commits.store().id();
-  }
-
-  private static String description(Call call) {
-    return call.exchange().method() + " " + call.exchange().target();
   }
 }

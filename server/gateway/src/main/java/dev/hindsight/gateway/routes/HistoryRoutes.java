@@ -4,7 +4,6 @@ import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Release;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Rights;
-import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.history.QueryHistory;
 import dev.hindsight.gateway.history.Report;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** {@code /history}: what the calls of each name have cost, on all gateways. */
 public final class HistoryRoutes {
@@ -39,12 +39,9 @@ public final class HistoryRoutes {
     return history;
   }
 
-  void serve(Call call) {
+  /** With no name, it answers for all. */
+  void serve(Call call, @Nullable String name) {
     Exchange exchange = call.exchange();
-    List<String> path = Route.segments(exchange, 1);
-    String name = path.isEmpty() ? null : path.getFirst();
-    ReadKind.LISTING.check(call.parameters());
-    call.enter(Admission.Kind.LIGHT, exchange.path(), Call.USUAL_TIMEOUT_MILLIS);
     byte[] question =
         QueryHistory.question(
             call.rights().admin() == Rights.ALL ? null : call.caller().identity(), name);

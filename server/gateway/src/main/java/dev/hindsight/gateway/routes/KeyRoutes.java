@@ -9,10 +9,8 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.KeySalts;
 import dev.hindsight.gateway.call.Call;
-import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.write.RestoredState;
 import dev.hindsight.gateway.write.ReturningKeys;
-import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.KeyTable;
 import dev.hindsight.ledger.Outcome;
@@ -30,24 +28,8 @@ import java.util.stream.IntStream;
 final class KeyRoutes {
   private KeyRoutes() {}
 
-  static void serve(Call call) {
-    Exchange exchange = call.exchange();
-    if (exchange.path().equals("/keys/salts")) {
-      exchange.allow("POST");
-      rememberSalts(call);
-      return;
-    }
-    if (exchange.path().equals("/keys/expired")) {
-      exchange.allow("POST");
-      rememberExpired(call);
-      return;
-    }
-    Route.segments(exchange, 0);
-    exchange.response().json(200, exchange.method().equals("GET") ? list(call) : remember(call));
-  }
-
   /** Bare keys, and for each store a set of bits that says which are of its writes. */
-  private static Map<String, Object> list(Call call) {
+  static Map<String, Object> list(Call call) {
     Catalog catalog = call.catalog();
     String only = call.parameters().one("store");
     List<Store> stores =
@@ -102,8 +84,8 @@ final class KeyRoutes {
   }
 
   /** Below level 2 a ledger keeps none. */
-  private static void rememberExpired(Call call) {
-    WriteKind.OTHER_ADMINISTRATION.check(call.exchange());
+  static void rememberExpired(Call call) {
+
     byte[] hashes = call.exchange().bytes();
     if (hashes.length % Long.BYTES != 0) {
       throw new HindsightException(
@@ -119,8 +101,8 @@ final class KeyRoutes {
     call.exchange().response().json(200, Map.of("expired", kept ? hashes.length / Long.BYTES : 0));
   }
 
-  private static void rememberSalts(Call call) {
-    WriteKind.OTHER_ADMINISTRATION.check(call.exchange());
+  static void rememberSalts(Call call) {
+
     List<String> salts = new String(call.exchange().bytes(), UTF_8).lines().toList();
     KeySalts.requireWellFormed(salts);
     call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
@@ -128,9 +110,8 @@ final class KeyRoutes {
     call.exchange().response().json(200, Map.of("salts", salts.size()));
   }
 
-  private static Map<String, Long> remember(Call call) {
-    WriteKind.KEYS.check(call.exchange());
-    StandbyGate.pass(call);
+  static Map<String, Long> remember(Call call) {
+
     long stores =
         Store.maskOf(
             call.parameters().all("store").stream()

@@ -107,26 +107,21 @@ public final class Metrics {
             && Fiber.await(readiness.survey()).catalog() == null;
     String text;
     if (blind) {
-      requirePlainGet(exchange);
+
       text = textOf(clusterAt(Readiness.Survey.NO_LEDGER));
     } else {
       try (Call call = new Call(backend, exchange)) {
-        requirePlainGet(exchange);
+
         text = everything(call);
       }
     }
     exchange.response().send(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.getBytes(UTF_8));
   }
 
-  private static void requirePlainGet(Exchange exchange) {
-    Route.segments(exchange, 0);
-    exchange.allow("GET", "HEAD");
-  }
-
   private String everything(Call call) {
     CompletableFuture<List<NodeDirectory.Member>> members = probes.members();
     Readiness.Survey survey = Fiber.await(readiness.survey());
-    Route.METRICS.rightFor(call.exchange()).check(Probes.rightsDuring(survey, call));
+    Endpoint.METRICS.right().check(Probes.rightsDuring(survey, call));
     PrometheusRegistry registry = clusterAt(survey);
     registry.register(failures);
     registry.register(durations);

@@ -159,8 +159,7 @@ public final class Probes {
 
   /** Nodes are often named after their stores, so not everyone may see them. */
   void nodes(Call call) {
-    Route.segments(call.exchange(), 0);
-    call.exchange().allow("GET", "HEAD");
+
     CompletableFuture<List<NodeDirectory.Member>> members = members();
     CompletableFuture<List<String>> answering = nodeDirectory.answeringGateways();
     boolean all = rightsDuring(Fiber.await(readiness.survey()), call).read() == Rights.ALL;

@@ -2,7 +2,7 @@ package dev.hindsight.gateway.routes;
 
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.gateway.http.Parameters;
+import dev.hindsight.gateway.http.Exchange;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -11,7 +11,7 @@ import java.util.Set;
  * The requests that read data, and the parameters by which each asks for another answer. Clients
  * add others out of habit, which are ignored, unless they are known to ask for another answer too.
  */
-enum ReadKind {
+enum ReadKind implements ParameterRule {
   QUERY(
       "query default-graph-uri named-graph-uri store version base baseURI reasoning sameAs $NAME"),
   PLAN_OF_UPDATE("query using-graph-uri using-named-graph-uri"),
@@ -64,13 +64,17 @@ enum ReadKind {
   }
 
   /** Refuses a parameter that asks for an answer which this read would not give. */
-  void check(Parameters parameters) {
-    parameters.forEach(
-        (name, value) -> {
-          if (!STEERING.contains(name) && !heeded.contains(name.startsWith("$") ? BINDING : name)) {
-            refuseIfItMatters(name, value);
-          }
-        });
+  @Override
+  public void check(Exchange exchange) {
+    exchange
+        .parameters()
+        .forEach(
+            (name, value) -> {
+              if (!STEERING.contains(name)
+                  && !heeded.contains(name.startsWith("$") ? BINDING : name)) {
+                refuseIfItMatters(name, value);
+              }
+            });
   }
 
   static boolean isOn(String value) {

@@ -215,8 +215,7 @@ public final class Readiness {
   }
 
   void serveStores(Call call, List<String> graphBases, Confinement confinement) {
-    Route.segments(call.exchange(), 0);
-    call.exchange().allow("GET", "HEAD");
+
     Rights rights = call.rights();
     Survey survey = surveyFrom(call.catalog().version());
     Catalog catalog = survey.catalog();

@@ -17,16 +17,20 @@ import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.gateway.warmup.QuerySampler;
 import dev.hindsight.gateway.write.FormerWriters;
+import dev.hindsight.gateway.write.RestoredState;
 import dev.hindsight.gateway.write.StandbyGate;
 import dev.hindsight.learning.Learner;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Applies the rules that all requests share, and passes each to its route. */
+/**
+ * Applies the rules that all requests share, by their {@link Endpoint}, and calls their handlers.
+ */
 public final class Router implements Consumer<Exchange> {
   private final Backend backend;
   private final Policies policies;
@@ -122,6 +126,7 @@ public final class Router implements Consumer<Exchange> {
   @Override
   public void accept(Exchange exchange) {
     Route route = Route.of(exchange.path());
+    Endpoint endpoint = null;
     try {
       Policies.Rules rules = policies.forHeadOf(exchange);
       rules.proxies().findClient(exchange);
@@ -138,7 +143,9 @@ public final class Router implements Consumer<Exchange> {
           && (route != Route.READY || exchange.header(HttpHeaderNames.ORIGIN) != null)) {
         Origins.preflight(exchange);
       } else {
-        dispatch(route, exchange);
+        List<String> segments = Route.segments(exchange.path());
+        endpoint = Endpoint.of(route, segments, exchange);
+        serve(endpoint, segments.isEmpty() ? "" : segments.getFirst(), exchange);
       }
     } catch (RuntimeException | Error thrown) {
       HindsightException failure = HindsightException.of(thrown);
@@ -147,14 +154,13 @@ public final class Router implements Consumer<Exchange> {
     }
     metrics.record(route, exchange);
     if (audit != null) {
-      audit.ended(changeBy(route, exchange), exchange);
+      audit.ended(endpoint == null ? null : changeBy(endpoint, exchange), exchange);
     }
   }
 
-  private void dispatch(Route route, Exchange exchange) {
-    // A path that leads nowhere gets 404, whatever its method.
-    Right right = route == Route.CONSOLE ? Right.NONE : route.rightFor(exchange);
-    switch (route) {
+  /** {@code name} is the path's second segment, or empty. */
+  private void serve(Endpoint endpoint, String name, Exchange exchange) {
+    switch (endpoint) {
       case CONSOLE -> {
         exchange.recipient().is(exchange.client());
         exchange.recipient().checkRoom();
@@ -165,15 +171,14 @@ public final class Router implements Consumer<Exchange> {
       case METRICS -> metrics.serve(backend, exchange);
       default -> {
         dataRequests.increment();
-        if (route.writes(exchange)) {
+        if (endpoint.effectOf(exchange).hasOutcome()) {
           exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
         }
-        boolean mayReuse = route == Route.SPARQL || route == Route.UPDATE || route == Route.API;
-        try (Call call = new Call(backend, exchange, mayReuse)) {
-          exchange.response().beforeSuccess(() -> succeed(route, call));
+        try (Call call = new Call(backend, exchange, endpoint.mayReuseSnapshot())) {
+          exchange.response().beforeSuccess(() -> succeed(endpoint, call));
           try {
-            authorize(route, right, call);
-            dispatch(route, call);
+            letIn(endpoint, call);
+            handle(endpoint, name, call);
           } catch (HindsightException failure) {
             HindsightException told = call.explained(failure);
             call.failed(told);
@@ -184,68 +189,103 @@ public final class Router implements Consumer<Exchange> {
     }
   }
 
-  private void authorize(Route route, Right right, Call call) {
-    if (right == Right.MONITOR || right == Right.MONITOR_ALL) {
+  /** Applies every rule that comes before the handler. */
+  private void letIn(Endpoint endpoint, Call call) {
+    Right right = endpoint.right();
+    if (endpoint.entry() == Entry.PROBE) {
       right.check(Probes.rightsDuring(Fiber.await(readiness.survey()), call));
       return;
     }
     FormerWriters.require(call, right);
-    if (!route.queues()) {
+    endpoint.parameters().check(call.exchange());
+    if (endpoint.route().usesHomes()) {
+      repair.await(call);
+    }
+    endpoint.entry().enter(call, endpoint);
+    if (endpoint.entry() != Entry.BY_HANDLER) {
+      // A snapshot is taken only once the request's turn has come.
       right.check(call.rights());
+      if (endpoint.effect() == Effect.WRITES_DATA) {
+        StandbyGate.pass(call);
+      }
     }
   }
 
-  private void dispatch(Route route, Call call) {
-    if (route.administers(call.exchange())) {
-      WriteKind.administering(route, call.exchange()).check(call.exchange());
-    }
-    if (route == Route.STORES || route == Route.PREDICATES) {
-      ReadKind.LISTING.check(call.parameters());
-    }
-    if (route.usesHomes()) {
-      repair.await(call);
-    }
-    switch (route) {
-      case SPARQL, UPDATE, EXPLAIN -> sparql.handle(route, call);
-      case API -> api.serve(call);
-      case HISTORY -> history.serve(call);
-      case DATA -> graphs.data(call);
+  private void handle(Endpoint endpoint, String name, Call call) {
+    switch (endpoint) {
+      case SPARQL, UPDATE, EXPLAIN -> sparql.handle(endpoint.route(), call);
+      case READ_GRAPH -> graphs.read(call);
+      case REPLACE_GRAPH, ADD_TO_GRAPH -> graphs.upload(call);
+      case DELETE_GRAPH -> graphs.delete(call);
       case LOAD -> graphs.load(call);
       case ROLLBACK -> graphs.rollback(call);
+      case CHANGES -> changes.serve(call);
       case CLAIM -> graphs.claim(call);
-      case SOURCES -> sources.serve(call);
-      case KEYS -> KeyRoutes.serve(call);
-      case CHANGES -> {
-        Route.segments(call.exchange(), 0);
-        changes.serve(call);
-      }
-      case STANDBY -> {
-        Route.segments(call.exchange(), 0);
-        StandbyGate.serve(call, readiness::unwritable);
-      }
-      case SHAPES -> admin.shapes(call);
-      case QUERIES -> running.serve(call);
-      case TOKENS -> admin.tokens(call);
-      case STORES -> readiness.serveStores(call, graphs.bases(call), copies.confinement());
+      case CLAIM_BASE -> GraphRoutes.inherit(call, name, RestoredState::addGraphBase);
+      case CLAIM_SCHEMA -> GraphRoutes.inherit(call, name, RestoredState::setSchema);
+      case CLAIM_NO_COPY -> GraphRoutes.inherit(call, name, RestoredState::confine);
+      case LIST_KEYS -> answer(call, KeyRoutes.list(call));
+      case REMEMBER_KEYS -> answer(call, KeyRoutes.remember(call));
+      case REMEMBER_SALTS -> KeyRoutes.rememberSalts(call);
+      case REMEMBER_EXPIRED -> KeyRoutes.rememberExpired(call);
+      case SHOW_STANDBY -> StandbyGate.show(call, readiness::unwritable);
+      case STEP_STANDBY -> StandbyGate.step(call);
+      case LIST_SOURCES -> sources.list(call);
+      case SHOW_SOURCE -> sources.show(call, name);
+      case SET_SOURCE -> sources.set(call, name);
+      case REMOVE_SOURCE -> SourceRoutes.remove(call, name);
+      case REFRESH_SOURCE -> sources.refresh(call, name);
+      case LIST_NAMED -> api.list(call);
+      case CALL_NAMED -> api.call(call, name);
+      case PUT_NAMED -> ApiRoutes.put(call, name);
+      case DELETE_NAMED -> ApiRoutes.delete(call, name);
+      case SHOW_NAMED -> api.show(call, name);
+      case EXPLAIN_NAMED -> api.explain(call, name);
+      case LIST_HISTORY -> history.serve(call, null);
+      case SHOW_HISTORY -> history.serve(call, name);
+      case LIST_SHAPES -> answer(call, admin.learner().shapes());
+      case SEARCH_FOR_REGRET -> answer(call, admin.searchForRegret(call));
+      case SHOW_SHAPE -> answer(call, admin.shape(name));
+      case PIN_PLAN -> answer(call, admin.pin(call, name));
+      case UNPIN_PLAN -> answer(call, admin.unpin(call, name));
+      case FORGET_SHAPE -> answer(call, admin.forget(call, name));
+      case LIST_COPIES -> answer(call, copies.list(call));
+      case SHOW_COPY -> answer(call, copies.show(call, name));
+      case LIST_VIEWS -> answer(call, running.listViews());
+      case LIST_RUNNING -> answer(call, running.listOwn(call));
+      case LIST_ALL_RUNNING -> answer(call, running.listAll(call));
+      case LIST_SLOW -> answer(call, running.listSlow(call));
+      case LIST_CLIENTS -> answer(call, running.listClients());
+      case RENEW -> answer(call, running.renewAll(call));
+      case CANCEL -> answer(call, running.cancel(call, name));
+      case LIST_TOKENS -> answer(call, AdminRoutes.listTokens(call));
+      case CREATE_TOKEN -> AdminRoutes.createToken(call);
+      case REVOKE_TOKEN -> answer(call, admin.revoke(call, name));
       case CALLER -> describeCaller(call);
+      case STORES -> readiness.serveStores(call, graphs.bases(call), copies.confinement());
       case PREDICATES -> admin.predicates(call);
       case NODES -> probes.nodes(call);
-      case COPIES -> copies.serve(call);
-      case VIEWS -> running.serveViews(call);
       case CONSOLE, HEALTH, READY, METRICS ->
-          throw new IllegalArgumentException(route + " needs no call");
+          throw new IllegalArgumentException(endpoint + " needs no call");
     }
+  }
+
+  private static void answer(Call call, Object json) {
+    call.exchange().response().json(200, json);
   }
 
   /** What the audit log calls the change that a request asks for, if it asks for any. */
-  private static @Nullable String changeBy(Route route, Exchange exchange) {
-    return exchange.outcome() != null || route.administers(exchange)
-        ? (route == Route.SPARQL ? Route.UPDATE : route).label()
+  private static @Nullable String changeBy(Endpoint endpoint, Exchange exchange) {
+    return exchange.outcome() != null || endpoint.effect() != Effect.READS
+        ? (endpoint == Endpoint.SPARQL ? Route.UPDATE : endpoint.route()).label()
         : null;
   }
 
-  private void succeed(Route route, Call call) {
-    String event = changeBy(route, call.exchange());
+  private void succeed(Endpoint endpoint, Call call) {
+    if (endpoint.entry() != Entry.PROBE && !call.isTimed()) {
+      throw new IllegalStateException(endpoint + " has skipped admission");
+    }
+    String event = changeBy(endpoint, call.exchange());
     if (audit != null && event != null) {
       call.holdSuccess();
       audit.succeeded(event, call.exchange());
@@ -259,7 +299,7 @@ public final class Router implements Consumer<Exchange> {
 
   /** Callers with the same id share their idempotency keys. */
   private static void describeCaller(Call call) {
-    Route.segments(call.exchange(), 0);
+
     String id = call.backend().callers().keyHolders(call.caller()).getFirst();
     call.exchange().response().json(200, Map.of("id", id, "readsAll", call.rights().readsAll()));
   }

@@ -6,12 +6,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.hindsight.core.Release;
 import dev.hindsight.gateway.access.Renewal;
-import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.admission.Clients;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.RunningCalls;
-import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.views.Views;
 import dev.hindsight.wire.Fiber;
@@ -83,59 +81,43 @@ public final class RunningRoutes {
             CompletableFuture.completedFuture(Json.write(answer(read(request, Question.class)))));
   }
 
-  void serve(Call call) {
-    Exchange exchange = call.exchange();
-    List<String> path = Route.segments(exchange, 1);
-    String owner = call.rights().admin() == Rights.ALL ? null : call.caller().identity();
-    if (path.isEmpty()) {
-      exchange.allow("GET", "HEAD");
-      List<?> own = running.of(owner).values().stream().map(this::describe).toList();
-      exchange.response().json(200, Map.of("queries", own));
-    } else if (path.getFirst().equals("all")) {
-      exchange.allow("GET", "HEAD");
-      exchange.response().json(200, listAll(owner));
-    } else if (path.getFirst().equals("slow")) {
-      exchange.allow("GET", "HEAD");
-      exchange.response().json(200, listSlow(owner));
-    } else if (path.getFirst().equals("clients")) {
-      exchange.allow("GET", "HEAD");
-      call.require(Right.ADMIN_ALL);
-      exchange.response().json(200, listClients());
-    } else if (path.getFirst().equals("renew")) {
-      exchange.allow("POST");
-      exchange
-          .response()
-          .json(200, renewAll(Renewal.by(call.caller(), exchange.header(Renewal.KEY))));
-    } else {
-      exchange.allow("DELETE");
-      Map<String, Object> victim =
-          cancel(new Question(Topic.RUNNING, owner, path.getFirst()))
-              .orElseThrow(() -> Route.notFound(exchange));
-      exchange.notes().put("cancelled", requireNonNull(victim.get("caller")));
-      exchange.response().json(200, Map.of("cancelled", path.getFirst()));
-    }
+  /** Whose requests a caller may see, or null for everyone's. */
+  private static @Nullable String ownerFor(Call call) {
+    return call.rights().admin() == Rights.ALL ? null : call.caller().identity();
   }
 
-  /** Views show what all users ask for, so they are for administrators of the whole cluster. */
-  void serveViews(Call call) {
-    Exchange exchange = call.exchange();
-    Route.segments(exchange, 0);
+  Map<String, Object> listOwn(Call call) {
+    return Map.of(
+        "queries", running.of(ownerFor(call)).values().stream().map(this::describe).toList());
+  }
+
+  Map<String, Object> cancel(Call call, String id) {
+    Map<String, Object> victim =
+        cancel(new Question(Topic.RUNNING, ownerFor(call), id))
+            .orElseThrow(() -> Route.notFound(call.exchange()));
+    call.exchange().notes().put("cancelled", requireNonNull(victim.get("caller")));
+    return Map.of("cancelled", id);
+  }
+
+  Map<String, Object> listViews() {
     Map<String, Found> answers = askAll(new Question(Topic.VIEWS, null, null));
     List<?> all =
         answers.values().stream()
             .flatMap(found -> found.queries().stream())
             .sorted(Views.MOST_SAVED_FIRST)
             .toList();
-    exchange.response().json(200, Json.object("views", all, "silent", silent(answers)));
+    return Json.object("views", all, "silent", silent(answers));
   }
 
-  private Map<String, Object> listAll(@Nullable String owner) {
-    Map<String, Found> answers = askAll(new Question(Topic.RUNNING, owner, null));
+  Map<String, Object> listAll(Call call) {
+    Map<String, Found> answers = askAll(new Question(Topic.RUNNING, ownerFor(call), null));
     List<?> oldest =
         answers.values().stream()
             .flatMap(found -> found.queries().stream())
             .sorted(
-                Comparator.comparingDouble(each -> -(Double) requireNonNull(each.get("seconds"))))
+                Comparator.comparing(
+                        (Map<String, Object> each) -> Call.WATCHING.equals(each.get("state")))
+                    .thenComparingDouble(each -> -(Double) requireNonNull(each.get("seconds"))))
             .limit(MAX_LISTED)
             .toList();
     return Json.object(
@@ -151,8 +133,8 @@ public final class RunningRoutes {
     return gateways.stream().filter(name -> !answers.containsKey(name)).toList();
   }
 
-  private Map<String, Object> listSlow(@Nullable String owner) {
-    Map<String, Found> answers = askAll(new Question(Topic.SLOW, owner, null));
+  Map<String, Object> listSlow(Call call) {
+    Map<String, Found> answers = askAll(new Question(Topic.SLOW, ownerFor(call), null));
     List<?> newest =
         answers.values().stream()
             .flatMap(found -> found.queries().stream())
@@ -165,7 +147,7 @@ public final class RunningRoutes {
     return Json.object("queries", newest, "silent", silent(answers));
   }
 
-  private Map<String, Object> listClients() {
+  Map<String, Object> listClients() {
     Map<String, Found> answers = askAll(new Question(Topic.CLIENTS, null, null));
     List<Clients.Use> all =
         answers.values().stream().flatMap(found -> found.clients().stream()).toList();
@@ -173,7 +155,8 @@ public final class RunningRoutes {
   }
 
   /** Behind a balancer, a client cannot tell which gateway has its request. */
-  private Map<String, Object> renewAll(Renewal renewal) {
+  Map<String, Object> renewAll(Call call) {
+    Renewal renewal = Renewal.by(call.caller(), call.exchange().header(Renewal.KEY));
     Question order = new Question(Topic.RENEWAL, null, null, renewal);
     Map<String, Found> answers =
         network.level() >= Release.THIRD_LEVEL

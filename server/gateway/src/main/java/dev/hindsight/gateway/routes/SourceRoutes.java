@@ -1,9 +1,8 @@
 package dev.hindsight.gateway.routes;
 
-import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.hindsight.catalog.FollowedStores;
-import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
@@ -11,40 +10,25 @@ import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.http.Response;
 import dev.hindsight.gateway.sources.Refresher;
 import dev.hindsight.gateway.sources.Source;
 import dev.hindsight.gateway.sources.SourceOrder;
 import dev.hindsight.gateway.sources.StatusBoard;
-import dev.hindsight.gateway.write.StandbyGate;
-import dev.hindsight.gateway.write.UploadedFiles;
-import dev.hindsight.wire.Fiber;
+import dev.hindsight.gateway.write.IdempotencyKey;
+import dev.hindsight.gateway.write.SettingWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** {@code /sources}: lists, sets, refreshes and removes the sources that stores follow. */
 public record SourceRoutes(Refresher refresher, StatusBoard board, String self) {
-  void serve(Call call) {
-    Exchange exchange = call.exchange();
-    List<String> path = Route.segments(exchange, 2);
-    if (path.isEmpty()) {
-      exchange.allow("GET", "HEAD");
-      exchange.response().json(200, describe(call, Source.allIn(call.catalog())));
-    } else if (path.size() == 2 && path.getLast().equals("refresh")) {
-      exchange.allow("POST");
-      refresh(call, path.getFirst());
-    } else if (path.size() == 2) {
-      throw Route.notFound(exchange);
-    } else {
-      exchange.allow("GET", "HEAD", "PUT", "DELETE");
-      switch (exchange.method()) {
-        case "PUT" -> set(call, path.getFirst());
-        case "DELETE" -> remove(call, path.getFirst());
-        default -> show(call, path.getFirst());
-      }
-    }
+  void list(Call call) {
+    call.exchange().response().json(200, describe(call, Source.allIn(call.catalog())));
   }
 
   /** Describes the sources of stores that the caller may read. */
@@ -59,7 +43,7 @@ public record SourceRoutes(Refresher refresher, StatusBoard board, String self) 
     return visible.stream().map(board::describe).toList();
   }
 
-  private void show(Call call, String name) {
+  void show(Call call, String name) {
     Source source = Source.of(call.catalog(), name);
     List<Map<String, Object>> found = describe(call, source == null ? List.of() : List.of(source));
     if (found.isEmpty()) {
@@ -68,30 +52,58 @@ public record SourceRoutes(Refresher refresher, StatusBoard board, String self) 
     call.exchange().response().json(200, found.getFirst());
   }
 
-  private void refresh(Call call, String name) {
+  /** A repeat with the same key refreshes nothing, since the source may have changed since. */
+  void refresh(Call call, String name) {
     call.rights().writableStore(call.catalog().layout(), name);
-    StandbyGate.pass(call);
-    call.exchange()
-        .limitTo(call.parameters().millis("timeout", UploadedFiles.USUAL_TIMEOUT_MILLIS));
-    Refresher.Done done = refresher.refresh(call, name);
-    call.exchange().response().header(Call.VERSION, done.version());
-    call.exchange().response().send(200, "application/json", done.description());
+    List<Refresher.Done> done = new ArrayList<>();
+    OptionalLong recorded =
+        IdempotencyKey.ofAdministration(call, () -> "refresh " + name)
+            .once(() -> done.add(refresher.refresh(call, name)));
+    Response response = call.exchange().response();
+    if (done.isEmpty()) {
+      response.header(Call.VERSION, recorded.orElseThrow()).json(200, present(call, name));
+    } else {
+      response.header(Call.VERSION, done.getFirst().version());
+      response.send(200, "application/json", done.getFirst().description());
+    }
   }
 
-  private void set(Call call, String name) {
+  void set(Call call, String name) {
     Exchange exchange = call.exchange();
     requireAdmin(call, name);
-    SourceOrder order = SourceOrder.read(exchange.bytes());
-    Catalog catalog = call.renewCatalog();
-    if (catalog.level() < FollowedStores.LEVEL) {
+    byte[] body = exchange.bytes();
+    SourceOrder order = SourceOrder.read(body);
+    exchange.notes().putAll(Json.object("store", name, "source", order));
+    SettingWriter.change(
+        call,
+        Source.keyOf(name),
+        new String(body, UTF_8),
+        (snapshot, stored) -> {
+          Source before = Source.of(snapshot, name);
+          requireAllowed(call, name, order, before);
+          return before != null && before.order().equals(order)
+              ? stored
+              : Source.ordered(name, order, before, self).asSetting().value();
+        });
+    exchange.response().json(200, present(call, name));
+  }
+
+  /** After a repeat, the store may follow another source than the one that was set, or none. */
+  private Map<String, Object> present(Call call, String name) {
+    Source source = Source.of(call.renewCatalog(), name);
+    return source == null ? Map.of("store", name) : board.describe(source);
+  }
+
+  private static void requireAllowed(
+      Call call, String name, SourceOrder order, @Nullable Source before) {
+    if (call.catalog().level() < FollowedStores.LEVEL) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
           "sources need level 3; finish the upgrade with 'hindsight cluster upgrade --finish'");
     }
-    if (catalog.layout().shardsOf(requireAdmin(call, name).id()).isEmpty()) {
+    if (call.catalog().layout().shardsOf(requireAdmin(call, name).id()).isEmpty()) {
       throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
     }
-    Source before = Source.of(catalog, name);
     boolean keepsCredential =
         before != null
             && before.order().readsSameAs(order)
@@ -103,42 +115,30 @@ public record SourceRoutes(Refresher refresher, StatusBoard board, String self) 
                 || keepsCredential
                 || call.rights().admin() == Rights.ALL,
             "name a credential file, which takes admin on every store");
-    exchange.await(
-        CompletableFuture.runAsync(
-            () -> call.backend().fetcher().check(order.address()), call.backend().workers()));
-    exchange.notes().putAll(Json.object("store", name, "source", order));
-    Source source = Source.ordered(name, order, before, self);
-    if (before == null || !before.order().equals(order)) {
-      amend(call, source.asSetting());
-    }
-    exchange.response().json(200, board.describe(source));
+    call.exchange()
+        .await(
+            CompletableFuture.runAsync(
+                () -> call.backend().fetcher().check(order.address()), call.backend().workers()));
   }
 
-  private static void remove(Call call, String name) {
+  static void remove(Call call, String name) {
     requireAdmin(call, name);
-    Source.required(call.catalog(), name);
     call.exchange().notes().put("store", name);
-    long version = amend(call, new Change.Setting(Source.keyOf(name), ""));
-    call.exchange().response().json(200, Map.of("version", version));
+    SettingWriter.Result removed =
+        SettingWriter.change(
+            call,
+            Source.keyOf(name),
+            "",
+            (snapshot, _) -> {
+              Source.required(snapshot, name);
+              return null;
+            });
+    call.exchange().response().json(200, Map.of("version", removed.version()));
   }
 
   private static Store requireAdmin(Call call, String name) {
     Store store = call.rights().writableStore(call.catalog().layout(), name);
     call.rights().require((call.rights().admin() & store.mask()) != 0, "administer store " + name);
     return store;
-  }
-
-  /**
-   * It is refused if the caller's token has ended, or the source has changed, since the snapshot.
-   */
-  private static long amend(Call call, Change.Setting setting) {
-    Catalog catalog = call.catalog();
-    List<ReadSet.Setting> expected =
-        new ArrayList<>(call.backend().callers().grounds(call.caller(), catalog));
-    expected.add(ReadSet.Setting.in(catalog, setting.key()));
-    call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
-    long version = Fiber.await(call.backend().ledger().amend(setting.onlyIf(expected, catalog)));
-    call.exchange().response().header(Call.VERSION, version);
-    return version;
   }
 }

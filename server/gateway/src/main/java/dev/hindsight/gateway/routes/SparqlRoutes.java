@@ -59,7 +59,7 @@ record SparqlRoutes(
 
   void handle(Route route, Call call) {
     Exchange exchange = call.exchange();
-    Route.segments(exchange, 0);
+
     boolean posted = exchange.method().equals("POST");
     String type = posted ? exchange.mediaType() : "";
     if (posted
@@ -101,6 +101,7 @@ record SparqlRoutes(
     } else if (update != null && query == null) {
       explainUpdate(call, update);
     } else if (query == null && update == null && route == Route.SPARQL && !posted) {
+      Entry.AS_QUERY.enter(call, Endpoint.SPARQL);
       ServiceDescription.serve(call);
     } else {
       throw new HindsightException(
@@ -122,7 +123,7 @@ record SparqlRoutes(
     Exchange exchange = call.exchange();
     exchange.allow("POST");
     exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
-    FormerWriters.require(call, Route.UPDATE.rightFor(exchange));
+    FormerWriters.require(call, Endpoint.UPDATE.right());
     WriteKind.UPDATE.check(exchange);
     if (call.queries().dataset("default-graph-uri", "named-graph-uri") != null) {
       // Ignoring them would let a write that was meant for one graph go to others.
@@ -136,7 +137,7 @@ record SparqlRoutes(
   }
 
   private void explainUpdate(Call call, String text) {
-    ReadKind.PLAN_OF_UPDATE.check(call.parameters());
+    ReadKind.PLAN_OF_UPDATE.check(call.exchange());
     call.enter(Admission.Kind.LIGHT, text, Call.USUAL_TIMEOUT_MILLIS);
     Object report = call.carryThrough(() -> Explanations.ofUpdate(call, learner, copies, text));
     call.exchange().response().json(200, report);
@@ -182,12 +183,12 @@ record SparqlRoutes(
       QueryText text = enter(call, query);
       call.exchange().response().json(200, call.carryThrough(() -> explain(call, text)));
     } else {
-      waits.serve(call, (own, conditions) -> run(own, enter(own, query), conditions));
+      waits.serve(call, query, (own, conditions) -> run(own, enter(own, query), conditions));
     }
   }
 
   private static QueryText enter(Call call, String query) {
-    ReadKind.QUERY.check(call.parameters());
+    ReadKind.QUERY.check(call.exchange());
     QueryText text = withOptions(call, query);
     call.enter(Admission.Kind.LIGHT, text.text(), Call.USUAL_TIMEOUT_MILLIS);
     return text;

@@ -10,7 +10,7 @@ import java.util.List;
  * not know: see {@link ReadKind}. A write that did would do something other than what its sender
  * meant.
  */
-enum WriteKind {
+enum WriteKind implements ParameterRule {
   UPDATE(
       "update using-graph-uri using-named-graph-uri store format output results default-graph-uri"
           + " named-graph-uri"),
@@ -28,7 +28,7 @@ enum WriteKind {
   REVOKE("keep-made"),
   KEYS("store"),
   NAME_QUERY("owner"),
-  OTHER_ADMINISTRATION("");
+  PLAIN("");
 
   private static final List<String> CONDITIONS =
       List.of(
@@ -45,23 +45,8 @@ enum WriteKind {
     parameters = List.of((own + " timeout planner cache copies").strip().split(" "));
   }
 
-  /** The kind of a request that {@linkplain Route#administers administers}. */
-  static WriteKind administering(Route route, Exchange exchange) {
-    List<String> path = Route.segments(exchange, Integer.MAX_VALUE);
-    if (route == Route.SHAPES && path.size() == 2 && path.getLast().equals("pin")) {
-      return PIN;
-    }
-    if (route == Route.SHAPES && path.size() == 2 && path.getLast().equals("unpin")) {
-      return UNPIN;
-    }
-    if (route == Route.SHAPES && path.equals(List.of("regret"))) {
-      return SEARCH_FOR_REGRET;
-    }
-    return route == Route.TOKENS && !path.isEmpty() ? REVOKE : OTHER_ADMINISTRATION;
-  }
-
-  /** Refuses a parameter or a condition that this write would not heed. */
-  void check(Exchange exchange) {
+  @Override
+  public void check(Exchange exchange) {
     exchange.parameters().allow(parameters);
     for (String name : CONDITIONS) {
       if (exchange.header(name) != null) {

@@ -81,7 +81,7 @@ public final class WaitingReads {
   }
 
   /** Responds to a read whose call has not passed admission yet. */
-  public void serve(Call call, Read read) {
+  public void serve(Call call, String description, Read read) {
     Exchange exchange = call.exchange();
     Conditions conditions = Conditions.of(exchange);
     if (conditions == null || conditions.waitSeconds() == 0) {
@@ -89,6 +89,7 @@ public final class WaitingReads {
       return;
     }
     exchange.response().header("Preference-Applied", "wait=" + conditions.waitSeconds());
+    call.watch(description);
     Wait wait = new Wait(call, read, conditions);
     Waiter waiter = wait.run(false);
     while (waiter != null) {
@@ -161,7 +162,7 @@ public final class WaitingReads {
     private Optional<Waiter> runInOwnFiber(boolean wasWoken) {
       exchange.check();
       boolean isLast = Time.nanos() - endNanos >= 0 || exchange.isDraining();
-      try (Call call = new Call(first.backend(), exchange)) {
+      try (Call call = first.nextRun()) {
         call.require(Right.READ);
         Runnable forgetParsed = call.parser().mark();
         Catalog heard = call.backend().ledger().latest();

@@ -359,7 +359,8 @@ public final class Commits {
     // The ledger cannot tell this from a salvage's own claim, and that one's load would release it.
     OutageGate.requireInService(call.catalog(), store.mask());
     GraphHomes.Claim claim = new GraphHomes.Claim(prefix, store.id());
-    return unlessRepeated(() -> decide(() -> call.backend().writer().claim(claim, key.text())));
+    Write rest = Write.EMPTY.withIdempotencyKey(key.text()).ifRepeated(key::markRepeat);
+    return unlessRepeated(() -> decide(() -> call.backend().writer().claim(claim, rest)));
   }
 
   /**

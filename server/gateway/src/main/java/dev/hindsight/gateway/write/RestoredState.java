@@ -6,10 +6,8 @@ import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.SchemaGraphs;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
-import dev.hindsight.core.ErrorCode;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.rdf.TermRules;
-import dev.hindsight.wire.Fiber;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,7 +30,7 @@ public final class RestoredState {
     String restored = call.exchange().header(Rewinds.RESTORES);
     boolean ownBackup = restored != null && !restored.equals("0");
     if (!ownBackup && keyScope(call.catalog()).isEmpty()) {
-      set(call, KEY_SCOPE, call.catalog().timeline().era() + ":");
+      SettingWriter.note(call, KEY_SCOPE, call.catalog().timeline().era() + ":");
     }
   }
 
@@ -48,29 +46,34 @@ public final class RestoredState {
 
   /** Adds one, and returns the version. */
   public static long addGraphBase(Call call, String base) {
-    return set(
-        call,
-        GRAPH_BASES,
-        Stream.concat(graphBases(call.catalog()).stream(), Stream.of(TermRules.iri(base).text()))
-            .distinct()
-            .collect(Collectors.joining("\n")));
+    String added = TermRules.iri(base).text();
+    return SettingWriter.change(
+            call,
+            GRAPH_BASES,
+            base,
+            (snapshot, _) ->
+                Stream.concat(graphBases(snapshot).stream(), Stream.of(added))
+                    .distinct()
+                    .collect(Collectors.joining("\n")))
+        .version();
   }
 
   /** Makes a store {@code --no-copy}, and returns the version. */
   public static long confine(Call call, String name) {
-    Store store = call.rights().writableStore(call.catalog().layout(), name);
-    Change.Setting all = new Confinement(List.of(store.name())).asOf(call.catalog()).asSetting();
-    return set(call, all.key(), all.value());
+    return SettingWriter.change(
+            call,
+            Confinement.NONE.asSetting().key(),
+            name,
+            (snapshot, _) -> {
+              Store store = call.rights().writableStore(snapshot.layout(), name);
+              return new Confinement(List.of(store.name())).asOf(snapshot).asSetting().value();
+            })
+        .version();
   }
 
   /** Names the schema's graphs, one on each line, and returns the version. */
   public static long setSchema(Call call, String graphs) {
     Change.Setting schema = SchemaGraphs.asSetting(graphs.lines().map(TermRules::iri).toList());
-    return set(call, schema.key(), schema.value());
-  }
-
-  private static long set(Call call, String key, String value) {
-    call.exchange().outcomeIfFailed(ErrorCode.WRITE_OUTCOME_UNKNOWN);
-    return Fiber.await(call.backend().ledger().amend(new Change.Setting(key, value)));
+    return SettingWriter.change(call, schema.key(), graphs, (_, _) -> schema.value()).version();
   }
 }

@@ -1,7 +1,6 @@
 package dev.hindsight.gateway.write;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
@@ -57,6 +56,23 @@ public final class StandbyGate {
       awaitOldPrimary(call, known);
       return null;
     }
+    return judge(call, to);
+  }
+
+  /** Refuses a change of a setting that travels with the data, by the call's own snapshot. */
+  static void passSetting(Call call) {
+    Catalog snapshot = call.catalog();
+    if (Standby.isRetired(snapshot)) {
+      throw new HindsightException(ErrorCode.STANDBY, Standby.RETIREMENT);
+    }
+    Standby to = state(call, TO);
+    // The follower of an earlier release does not mark these requests as its own.
+    if (to != null || snapshot.level() >= Release.FOURTH_LEVEL || !Standby.isFollowing(snapshot)) {
+      judge(call, to);
+    }
+  }
+
+  private static Standby.@Nullable Step judge(Call call, @Nullable Standby to) {
     Standby.Step step = to == null ? null : new Standby.Step(state(call, FROM), to);
     if (step != null) {
       call.rights().requireAdmin();
@@ -98,33 +114,33 @@ public final class StandbyGate {
   }
 
   /**
-   * Answers {@code /standby}: a GET with the state, and a POST by a step that has no data.
+   * Answers with the state.
    *
    * @param unwritable gives the mask of the stores that take no writes
    */
-  public static void serve(Call call, Supplier<CompletableFuture<Long>> unwritable) {
-    Exchange exchange = call.exchange();
-    exchange.allow("GET", "POST");
-    if (exchange.method().equals("GET")) {
-      Map<String, Object> answer = describe(Standby.of(call.catalog()));
-      String primary = call.catalog().settings().get(PRIMARY_SETTING);
-      if (primary != null && call.rights().admin() == Rights.ALL) {
-        List<String> addresses = List.of(primary.split(" ", -1));
-        answer.put("primary", addresses.getFirst());
-        answer.put("primaryGateways", addresses.subList(1, addresses.size()));
-      }
-      if (Standby.isFollowing(call.catalog())) {
-        long down = exchange.await(unwritable.get()) & call.rights().read();
-        answer.put(
-            "unavailable",
-            call.catalog().layout().liveStores().stream()
-                .filter(store -> (down & store.mask()) != 0)
-                .map(Store::name)
-                .toList());
-      }
-      exchange.response().json(200, answer);
-      return;
+  public static void show(Call call, Supplier<CompletableFuture<Long>> unwritable) {
+    Map<String, Object> answer = describe(Standby.of(call.catalog()));
+    String primary = call.catalog().settings().get(PRIMARY_SETTING);
+    if (primary != null && call.rights().admin() == Rights.ALL) {
+      List<String> addresses = List.of(primary.split(" ", -1));
+      answer.put("primary", addresses.getFirst());
+      answer.put("primaryGateways", addresses.subList(1, addresses.size()));
     }
+    if (Standby.isFollowing(call.catalog())) {
+      long down = call.exchange().await(unwritable.get()) & call.rights().read();
+      answer.put(
+          "unavailable",
+          call.catalog().layout().liveStores().stream()
+              .filter(store -> (down & store.mask()) != 0)
+              .map(Store::name)
+              .toList());
+    }
+    call.exchange().response().json(200, answer);
+  }
+
+  /** Makes a step that has no data. */
+  public static void step(Call call) {
+    Exchange exchange = call.exchange();
     Standby.Step step = state(call, TO) == null ? null : pass(call);
     if (step == null) {
       throw new HindsightException(
@@ -143,13 +159,12 @@ public final class StandbyGate {
         primary += " " + others;
       }
       exchange.notes().put("primary", primary);
-      Fiber.await(call.backend().ledger().amend(new Change.Setting(PRIMARY_SETTING, primary)));
+      SettingWriter.note(call, PRIMARY_SETTING, primary);
     }
     Map<String, Object> answer = describe(step.to());
     // A gateway of an earlier level would not hold its writes back.
     if (exchange.header(LEASE) != null && call.catalog().level() >= Standby.LEVEL) {
-      Fiber.await(
-          call.backend().ledger().amend(new Change.Setting(HandoverLease.SETTING, "given")));
+      SettingWriter.note(call, HandoverLease.SETTING, "given");
       // Another promotion may have come first, and writes after it.
       answer.put("leased", Standby.isFollowing(call.renewCatalog()));
     } else if (!step.to().following()

@@ -143,7 +143,7 @@ final class CommandGate {
           () ->
               "over half of the stores are unreachable%s, and nothing can be changed until they are back or waived"
                   .formatted(
-                      one.command instanceof Command.Amend(_, LayoutChange _)
+                      one.command instanceof Command.Amend(_, LayoutChange _, _)
                           ? down.stream()
                               .map(store -> "store " + view.layout().store(store).name())
                               .collect(Collectors.joining(", ", " (", ")"))

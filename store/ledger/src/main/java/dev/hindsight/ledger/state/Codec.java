@@ -55,8 +55,8 @@ public final class Codec {
           out.number(2).number(shard).string(node).fixed(nonce);
       case Command.Applied(Command.Holder replica, long version) ->
           holder(out.number(3), replica).number(version);
-      case Command.Amend(WriteId id, Change change) -> {
-        id.encode(out.number(4));
+      case Command.Amend(WriteId id, Change change, String key) -> {
+        id.encode(key.isEmpty() ? out.number(4) : out.number(104).string(key));
         Change.encode(out, change);
       }
       case Command.Tick _ -> out.number(5);
@@ -100,6 +100,10 @@ public final class Codec {
       case 2 -> new Command.Incarnate(in.natural(), in.string(), in.fixed());
       case 3 -> new Command.Applied(holder(in), in.number());
       case 4 -> new Command.Amend(WriteId.decode(in), Change.decode(in));
+      case 104 -> {
+        String key = in.string();
+        yield new Command.Amend(WriteId.decode(in), Change.decode(in), key);
+      }
       case 5 -> new Command.Tick();
       case 8 -> new Command.Recall(in.string());
       case COMMIT_TAG -> commit(in.bytes(), CommitRecord.decode(in), in);

@@ -3,7 +3,6 @@ package dev.hindsight.ledger.state;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Catalog;
-import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.ReadSet;
 import dev.hindsight.catalog.WriteId;
@@ -158,8 +157,7 @@ public final class LedgerState {
               () ->
                   rules.abort(
                       id, new Outcome.Refused(Outcome.Reason.ABORTED, "the write was given up")));
-      case Command.Amend(WriteId id, Change change) ->
-          rules.once(id, () -> rules.amend(id, change));
+      case Command.Amend amend -> rules.once(amend.id(), () -> rules.amend(amend));
       case Command.Salvage salvage -> rules.once(salvage.id(), () -> recovery.salvage(salvage));
       case Command.Recall(String key) -> requireNonNullElse(recall(key), DONE);
       case Command.Remember(byte[] keys) -> rules.remember(keys);

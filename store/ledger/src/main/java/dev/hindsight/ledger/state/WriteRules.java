@@ -287,7 +287,13 @@ public final class WriteRules {
     return refusal;
   }
 
-  public Outcome amend(WriteId id, Change change) {
+  public Outcome amend(Command.Amend amend) {
+    WriteId id = amend.id();
+    Change change = amend.change();
+    Outcome earlier = recall(amend.idempotencyKey());
+    if (earlier != null) {
+      return earlier instanceof Refused refused ? abort(id, refused) : earlier;
+    }
 
     if (change instanceof CommitRecord) {
       return Refused.invalid("a write needs holders");
@@ -351,7 +357,7 @@ public final class WriteRules {
       handovers.begin(before);
       losses.afterChangeOf(before);
     }
-    tables.settled.committed(id, "", tables.catalog.version(), 0);
+    tables.settled.committed(id, amend.idempotencyKey(), tables.catalog.version(), 0);
     return new Outcome.Committed(tables.catalog.version(), List.of());
   }
 

@@ -70,7 +70,7 @@ class RenewalTest {
     List<Grant> groups =
         List.of(
             new Grant("staff", List.of("a"), List.of(), List.of()),
-            new Grant("curators", List.of(), List.of("a"), List.of()));
+            new Grant("curators", List.of(), List.of("a", "b"), List.of()));
     SignOn signOn = new SignOn(provider.issuer(), TestProvider.AUDIENCE, "groups", groups);
     Policy policy = new Policy(List.of(), List.of(address), List.of(), signOn);
     cluster.ledger().amend(policy.asSetting()).join();
@@ -114,18 +114,33 @@ class RenewalTest {
         CompletableFuture.supplyAsync(
             () -> Shell.run("update", "--url", first.url(), "--token-file", file, load("command")),
             threads);
-    await(() -> fetches.get() == 3);
+    first
+        .token("root")
+        .send(
+            "PUT", "/sources/b", "application/json", "{\"dump\": \"%s/b.ttl\"}".formatted(address))
+        .ok();
+    Client user = first.token(brief).with(Renewal.KEY, OWN_KEY);
+    var refresh =
+        CompletableFuture.supplyAsync(() -> user.send("POST", "/sources/b/refresh"), threads);
+    String ask = "ASK { GRAPH <urn:renewed> { ?s ?p ?o } }";
+    Client panel =
+        user.with("If-None-Match", user.query(ask).header("ETag")).with("Prefer", "wait=100");
+    var waiting = CompletableFuture.supplyAsync(() -> panel.query(ask), threads);
+    await(() -> fetches.get() == 4 && user.get("/queries").body().contains("watching"));
 
     Files.writeString(file, next);
-    assertEquals(1, renew(OWN_KEY, "ann", "staff", "curators"));
+    assertEquals(3, renew(OWN_KEY, "ann", "staff", "curators"));
     assertEquals(0, renew(OTHER_KEY, "bob", "staff", "curators"));
     assertEquals(0, renew(OTHER_KEY, "ann", "staff"));
     assertEquals("401 UNAUTHENTICATED", stolen.join().problem());
     sourceAnswers.complete(true);
 
     renewed.join().ok();
+    refresh.join().ok();
+    waiting.join().ok();
     assertEquals(0, command.join().status(), command.join().toString());
-    assertEquals(List.of("s,p,o,command", "s,p,o,renewed"), first.token("root").quads());
+    assertEquals(
+        List.of("s,p,o,command", "s,p,o,renewed", "s,p,o,store:b"), first.token("root").quads());
   }
 
   @Test
