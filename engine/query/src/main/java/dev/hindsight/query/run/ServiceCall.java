@@ -13,6 +13,7 @@ import dev.hindsight.operators.Deadline;
 import dev.hindsight.operators.JoinTable;
 import dev.hindsight.operators.Sink;
 import dev.hindsight.query.plan.Leaves;
+import dev.hindsight.sparql.ServiceBody;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An answer is <em>unique</em> if it holds blank nodes, whose labels mean nothing in another
  * answer, or if the endpoint chose its rows. A call may use only one such answer. Under SILENT it
  * succeeds or fails as a whole.
+ *
+ * <p>A call whose rows give {@linkplain ServiceBody#takesArgument arguments} has no whole answer:
+ * without them, an endpoint finds something else.
  */
 final class ServiceCall {
   private static final int KEYS_PER_REQUEST = 200;
@@ -49,6 +53,7 @@ final class ServiceCall {
   private final RemoteService remote;
   private final List<String> names;
   private final int[] slots;
+  private final Set<String> arguments;
   private final Leaves.ServiceUse use;
   private final boolean silent;
   private final boolean chooses;
@@ -74,12 +79,14 @@ final class ServiceCall {
       RemoteService remote,
       List<String> names,
       int[] slots,
+      Set<String> arguments,
       Leaves.ServiceUse use,
       boolean silent) {
     this.run = run;
     this.remote = remote;
     this.names = names;
     this.slots = slots;
+    this.arguments = arguments;
     this.use = use;
     this.silent = silent;
     chooses = remote.chooses();
@@ -91,6 +98,7 @@ final class ServiceCall {
     for (boolean asks = whole == null; asks; ) {
       List<ServiceRequest> requests =
           ServiceRequest.of(run, input, names, slots, outlinesText ? Set.of() : remote.computed());
+      requests.forEach(request -> requireArguments(request, input));
       // Not reserved by the run, which forgets its reservations along with its terms.
       try (MemoryAccount.Holding held = run.account().open()) {
         held.resize(
@@ -107,6 +115,20 @@ final class ServiceCall {
     }
     Batch rest = input.where(row -> !joined.get(row));
     return rest.size() == 0 || requireNonNull(whole).table.join(run, rest, sink);
+  }
+
+  /** Any other value that cannot be written as a key is left to the join here. */
+  private void requireArguments(ServiceRequest request, Batch input) {
+    for (String name : arguments) {
+      int slot = slots[names.indexOf(name)];
+      if (!request.keys().variables().contains(name)
+          && IntStream.of(request.rows())
+              .anyMatch(row -> input.value(slot, row) != Terms.UNBOUND)) {
+        throw remote.failed(
+            ErrorCode.SERVICE_FAILED,
+            "it needs the value of ?" + name + ", which cannot be written in a query");
+      }
+    }
   }
 
   /** The requests for one batch of the input. */
@@ -137,7 +159,7 @@ final class ServiceCall {
           settle(all, true);
         } else if (!triedSmall && !usedUnique && keys > (silent ? KEYS_PER_REQUEST : MANY_KEYS)) {
           triedSmall = true;
-          settle(trial(deadline -> fetchBelow(SMALL_ANSWER_ROWS, deadline)), false);
+          tryForWhole(deadline -> fetchBelow(SMALL_ANSWER_ROWS, deadline));
         }
         // Until some solutions have gone on, SILENT can still excuse a failure.
         while (whole == null && !waiting.isEmpty() && (answers.isEmpty() || (silent && !usedAny))) {
@@ -166,7 +188,7 @@ final class ServiceCall {
       }
       if (answer.unique && !usedUnique) {
         // No later answer could be added to this one, so ask for as much as can be had at once.
-        settle(trial(ServiceCall.this::fetchIfNotHuge), false);
+        tryForWhole(ServiceCall.this::fetchIfNotHuge);
         Answer wider =
             whole != null || request.size() == all.size()
                 ? null
@@ -260,6 +282,12 @@ final class ServiceCall {
       }
       own.check();
       return null;
+    }
+  }
+
+  private void tryForWhole(Function<Deadline, @Nullable Answer> request) {
+    if (arguments.isEmpty()) {
+      settle(trial(request), false);
     }
   }
 

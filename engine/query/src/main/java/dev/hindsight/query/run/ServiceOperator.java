@@ -22,8 +22,11 @@ import dev.hindsight.sparql.ServiceBody;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class ServiceOperator implements Operator {
   private static final int CALL_BYTES = 512;
 
-  private record Target(String address, String query) {}
+  /** {@code arguments} are those of the endpoint's extensions that the rows give. */
+  private record Target(String address, String query, Set<String> arguments) {}
 
   /** A run's calls. */
   private record Calls(Map<Target, ServiceCall> byTarget) implements Lasting {
@@ -105,19 +109,44 @@ final class ServiceOperator implements Operator {
   }
 
   private boolean join(QueryRun run, String address, Batch input, Sink sink) {
-    Target target = new Target(address, query(run, input));
+    Target plain = new Target(address, query(run, input), Set.of());
     if (use.once() && !service.silent()) {
-      return stream(run, remote(run, target), input, sink);
+      return stream(run, remote(run, plain), input, sink);
     }
+    Set<String> arguments = argumentsGivenBy(run, plain.query, input);
+    if (arguments.isEmpty()) {
+      return call(run, plain).join(input, sink);
+    }
+    int[] argumentSlots = arguments.stream().mapToInt(service.variables()::get).toArray();
+    IntPredicate givesAny =
+        row -> IntStream.of(argumentSlots).anyMatch(at -> input.value(at, row) != Terms.UNBOUND);
+    Batch others = input.where(givesAny.negate());
+    return call(run, new Target(address, plain.query, arguments)).join(input.where(givesAny), sink)
+        && (others.size() == 0 || call(run, plain).join(others, sink));
+  }
+
+  /** The variables that some row binds and that an extension reads, such as a search's words. */
+  private Set<String> argumentsGivenBy(QueryRun run, String query, Batch input) {
+    return IntStream.range(0, slots.length)
+        .filter(
+            column ->
+                IntStream.range(0, input.size())
+                    .anyMatch(row -> input.value(slots[column], row) != Terms.UNBOUND))
+        .mapToObj(names::get)
+        .filter(name -> body(run, query).takesArgument(name))
+        .collect(Collectors.toSet());
+  }
+
+  private ServiceCall call(QueryRun run, Target target) {
     return run.local(this, () -> new Calls(new HashMap<>()))
         .byTarget
         .computeIfAbsent(
             target,
             _ -> {
               run.reserve(bytesOf(target));
-              return new ServiceCall(run, remote(run, target), names, slots, use, service.silent());
-            })
-        .join(input, sink);
+              return new ServiceCall(
+                  run, remote(run, target), names, slots, target.arguments, use, service.silent());
+            });
   }
 
   /** A call holds its query twice, as characters. */

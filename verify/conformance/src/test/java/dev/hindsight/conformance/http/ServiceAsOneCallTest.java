@@ -696,6 +696,36 @@ class ServiceAsOneCallTest extends OnSmallCluster {
         List.of(), rows("SELECT ?s { VALUES ?words { 'a' } SERVICE <E> { " + search + " } }"));
   }
 
+  /** As in Jena, a search finds nothing unless its words are bound. */
+  private String searchAmongLabels(String silent, String more) {
+    String search = "<http://jena.apache.org/text#query>";
+    hold(each(2100, ":s# :label 'name#' ; :dose [] ."));
+    answers =
+        text -> evaluate(text.contains("?words )") ? text.replace(search, "<urn:label>") : text);
+    return "SERVICE %s <E> { ?s %s ?words . %s }".formatted(silent, search, more);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2001, '', ''", "201, SILENT, ''", "1, '', ?s :dose ?dose"})
+  void aSearchIsNeverAskedWithoutItsWords(int names, String silent, String more) {
+    String words = "VALUES ?words { " + each(names, "'name#'") + " } ";
+    assertEquals(
+        names, rows("SELECT * { " + words + searchAmongLabels(silent, more) + " }").size());
+  }
+
+  @Test
+  void norDoesARowWithNoWordsCostTheOthersTheirMatches() {
+    String words = "VALUES ?words { 'name1' UNDEF 'name2' } ";
+    assertEquals(2, rows("SELECT ?s { " + words + searchAmongLabels("", "") + " }").size());
+  }
+
+  @Test
+  void wordsThatCannotBeSentAreRefused() {
+    String words = "BIND(CONCAT('C:\\\\', 'users') AS ?words) ";
+    assertEquals(
+        "502 SERVICE_FAILED", problem("SELECT ?s { " + words + searchAmongLabels("", "") + " }"));
+  }
+
   @Test
   void aLimitInsideExistsCountsTheRowsOfOneOuterValue() {
     hold(":a :label 1 . :b :label 2 . :b <http://jena.apache.org/text#query> ('a' 2) .");
