@@ -75,6 +75,7 @@ public final class BackupCommand implements Callable<Integer> {
         System.out.println("Saving every write in " + folder + ", until stopped.");
         Following.run(
             () -> {
+              makeRoom(saver, retention);
               saver.saveRound();
               if (retention != null) {
                 saver.trimMeanwhile(retention);
@@ -84,7 +85,12 @@ public final class BackupCommand implements Callable<Integer> {
             Transfers::mayPass);
         return 0;
       }
-      if (Transfers.withRetries("Starting again", saver::saveOnce)) {
+      if (Transfers.withRetries(
+          "Starting again",
+          () -> {
+            makeRoom(saver, retention);
+            return saver.saveOnce();
+          })) {
         System.out.printf("Added the changes: %s has %s.%n", folder, folder.newest().span());
       }
       if (retention != null) {
@@ -92,6 +98,12 @@ public final class BackupCommand implements Callable<Integer> {
       }
     }
     return 0;
+  }
+
+  private static void makeRoom(Saver saver, @Nullable Retention retention) throws IOException {
+    if (retention != null) {
+      saver.makeRoom(retention);
+    }
   }
 
   /** A bare number, or an "m" that was meant as months, would delete far more than was intended. */

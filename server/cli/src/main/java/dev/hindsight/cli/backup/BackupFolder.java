@@ -80,6 +80,7 @@ final class BackupFolder {
     if (finished.isEmpty()) {
       throw new Damaged(folder + " is not a finished backup: it has no " + Backup.SUMS, -1);
     }
+    known.keySet().retainAll(finished);
     return finished;
   }
 
@@ -196,7 +197,7 @@ final class BackupFolder {
   }
 
   ReadersLock readers() {
-    return new ReadersLock(folder.resolve("readers"));
+    return new ReadersLock(folder.resolve("readers"), folder.resolve(LOCK));
   }
 
   void expire(List<Path> places) throws IOException {

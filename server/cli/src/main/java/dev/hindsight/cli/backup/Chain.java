@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.core.Folders;
 import dev.hindsight.node.config.Usage;
 import java.io.IOException;
@@ -118,6 +119,26 @@ record Chain(Path folder, Backup base) {
 
   private void verifyChangesAfter(long version) throws IOException {
     new ChainReader(this).read(version, head().through(), _ -> {});
+  }
+
+  /** Reads all changes for the date of the last. With none, it gives the base's. */
+  long lastWriteMillis() throws IOException {
+    long[] millis = {base.millis()};
+    new ChainReader(this)
+        .read(
+            base.version(),
+            head().through(),
+            new Source.Visitor() {
+              @Override
+              public boolean takes(long version, Instant time) {
+                millis[0] = time.toEpochMilli();
+                return true;
+              }
+
+              @Override
+              public void line(ChangeLine line) {}
+            });
+    return millis[0];
   }
 
   private static void requireLength(Path file, long bytes) {

@@ -14,6 +14,9 @@ final class Expiry {
   /** By place. Reading a chain takes long, and readers may put off the deletion many times. */
   private final Map<Path, Boolean> verified = new HashMap<>();
 
+  /** The date of each earlier chain's last write, by place. */
+  private final Map<Path, Long> lastWrites = new HashMap<>();
+
   Expiry(BackupFolder folder) {
     this.folder = folder;
   }
@@ -26,6 +29,7 @@ final class Expiry {
         return;
       }
       verified.clear();
+      lastWrites.clear();
     }
     folder.deleteExpired();
     expired.forEach(
@@ -50,10 +54,20 @@ final class Expiry {
     return List.of();
   }
 
-  /** A later chain's date alone would not do, since it may come from a clock that was behind. */
+  /**
+   * A later chain's date alone would not do, since it may come from a clock that was behind. So may
+   * this one's head, which every round dates anew. The cluster has dated its writes.
+   */
   private boolean hasEnded(Path place, long horizonMillis) throws IOException {
     try {
-      return folder.chainIn(place).head().millis() <= horizonMillis;
+      Chain chain = folder.chainIn(place);
+      if (chain.head().millis() > horizonMillis) {
+        return false;
+      }
+      if (!lastWrites.containsKey(place)) {
+        lastWrites.put(place, chain.lastWriteMillis());
+      }
+      return lastWrites.get(place) <= horizonMillis;
     } catch (Damaged _) {
       return true;
     }

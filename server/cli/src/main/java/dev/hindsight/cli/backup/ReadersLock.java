@@ -5,13 +5,19 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.commons.io.function.IORunnable;
 
-/** Keeps a backup's chains from expiring while commands read them. It ends with their processes. */
-record ReadersLock(Path file) {
+/**
+ * Keeps a backup's chains from expiring while commands read them. It ends with their processes.
+ *
+ * @param writersFile the one that a backup locks
+ */
+record ReadersLock(Path file, Path writersFile) {
   private static final long PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   /** One process's locks must not overlap, so each reader takes a byte of its own. */
@@ -21,15 +27,25 @@ record ReadersLock(Path file) {
     BackupFolder.openPrivate(file).close();
   }
 
-  /** It needs no right to write. */
+  /** The first trim may begin during a reading. It must be able to open what root has made. */
+  private void createForWriter() throws IOException {
+    UserPrincipal writer = Files.getOwner(writersFile);
+    create();
+    Files.setOwner(file, writer);
+  }
+
+  /** It needs no right to write, once the backup has been trimmed or read. */
   Closeable share() {
     while (true) {
       try {
+        if (!Files.exists(file)) {
+          createForWriter();
+        }
         return lockByte(FileChannel.open(file));
       } catch (OverlappingFileLockException _) {
         Fiber.sleepNanos(PAUSE_NANOS);
       } catch (IOException _) {
-        // The backup keeps everything, or lies where nothing can be locked, and so deleted.
+        // The backup lies where nothing can be written or locked, and so nothing deleted.
         return () -> {};
       }
     }

@@ -36,6 +36,11 @@ final class Retention implements AutoCloseable {
     folder.readers().create();
   }
 
+  /** For a time when no pass runs in the background. */
+  void deleteExpired(long nowMillis) throws IOException {
+    expiry.deleteBefore(nowMillis - windowMillis);
+  }
+
   /**
    * Deletes what has expired, and merges a base if one is due.
    *
@@ -43,7 +48,7 @@ final class Retention implements AutoCloseable {
    */
   @Nullable SyntheticBase prepare(Chain chain, Head head, long nowMillis) throws IOException {
     Folders.delete(folder.staging());
-    expiry.deleteBefore(nowMillis - windowMillis);
+    deleteExpired(nowMillis);
     // A base from a clock that was ahead must not stay until its date comes.
     if (Math.abs(nowMillis - chain.base().millis()) < windowMillis
         || head.through() == chain.base().version()) {

@@ -50,6 +50,7 @@ final class Saver implements AutoCloseable {
   private GatewayClient reader;
 
   private boolean follows;
+  private boolean hasMadeRoom;
   private @Nullable String name;
 
   /** Of one store, or for null of all. */
@@ -80,6 +81,16 @@ final class Saver implements AutoCloseable {
       folder.note(Origin.of(client));
     }
     roundsSinceOrigin = rounds % ROUNDS_AN_ORIGIN + 1;
+  }
+
+  /** Before the first round, deletes what has expired. On a full disk no round would succeed. */
+  void makeRoom(Retention retention) throws IOException {
+    if (!hasMadeRoom && !folder.isNew()) {
+      requireSameStores();
+      erasOfOwnCluster();
+      retention.deleteExpired(Time.epochMillis());
+    }
+    hasMadeRoom = true;
   }
 
   /** After a round, has the backup trimmed in the background. */

@@ -1,6 +1,7 @@
 package dev.hindsight.cli.backup;
 
 import dev.hindsight.core.Folders;
+import dev.hindsight.node.config.Usage;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -27,6 +28,11 @@ record SyntheticBase(Chain from, Head at, Chain merged) {
   static SyntheticBase merge(Chain from, Head at, long savedMillis, Path place) throws IOException {
     Path data = Folders.create(place).resolve(Backup.DATA);
     try (SavedVersion saved = new SavedVersion(from, at.through(), Instant.MAX)) {
+      // A restore to any time since the base's date would get that write.
+      Usage.require(
+          saved.writtenMillis() <= savedMillis + TimeCut.DELAY.toMillis(),
+          "no base is merged, since this machine's clock is behind the cluster's: the last write is dated "
+              + Instant.ofEpochMilli(saved.writtenMillis()));
       try (BufferedWriter out =
           Gzip.writer(Channels.newOutputStream(BackupFolder.openPrivate(data)))) {
         saved.quads(quad -> out.append(quad).append('\n'));

@@ -15,7 +15,7 @@ final class TimeCut {
   private static final Duration ROUNDING = Duration.ofSeconds(1);
 
   /** A backup's request reaches the cluster within this time. */
-  private static final Duration DELAY = Duration.ofMinutes(1);
+  static final Duration DELAY = Duration.ofMinutes(1);
 
   private final long through;
   private final Instant wanted;

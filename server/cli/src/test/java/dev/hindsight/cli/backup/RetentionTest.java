@@ -4,13 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.cli.Main;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
 import java.io.BufferedWriter;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -203,6 +206,60 @@ class RetentionTest {
     takeBase(millisOf(-100));
     prepare();
     assertEquals(List.of(0L, 5L), bases());
+  }
+
+  /** Each round dates the head anew. */
+  private void saveUnderAClockAt(long day) throws IOException {
+    ChainWriter writer = new ChainWriter(folder.newest());
+    writer.move(writer.head().asOf(millisOf(day)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void norIfThatClockHasAlsoDatedTheChainsHead(int days) throws IOException {
+    saveThrough(days);
+    saveUnderAClockAt(-100);
+    today++;
+    takeBase(millisOf(-100));
+    prepare();
+    assertEquals(List.of(0L, today), bases());
+  }
+
+  @Test
+  void aClockThatIsBehindMergesNoBase() throws IOException {
+    saveThrough(5);
+    saveUnderAClockAt(-100);
+    Chain chain = folder.newest();
+    Head head = chain.head();
+    HindsightException refusal =
+        assertThrows(
+            HindsightException.class, () -> retention.prepare(chain, head, millisOf(-100)));
+    assertTrue(refusal.getMessage().contains("clock"), refusal::getMessage);
+    assertFalse(Files.exists(folder.staging()));
+  }
+
+  @Test
+  void aReaderIsHeededThoughTheFolderHasNeverBeenTrimmed() throws IOException {
+    saveTwoChains();
+    folder.lock().close();
+    Files.delete(path.resolve("readers"));
+    try (Closeable _ = folder.readers().share();
+        Retention first = new Retention(path, Duration.ofDays(DAYS))) {
+      first.prepare(folder.newest(), folder.newest().head(), millisOf(today));
+      assertRestoresFrom(0);
+    }
+  }
+
+  @Test
+  void aViewOfTheFolderForgetsTheChainsThatHaveGone() throws IOException {
+    saveTwoChains();
+    WeakReference<Chain> first = new WeakReference<>(folder.chainIn(path));
+    prepare();
+    assertEquals(List.of(10L), bases());
+    for (int tries = 0; tries < 20 && !first.refersTo(null); tries++) {
+      System.gc();
+    }
+    assertNull(first.get());
   }
 
   @Test
