@@ -153,14 +153,26 @@ final class TextQueries {
           new Algebra.Filter(
               new Algebra.Triple(subject, predicate, literal),
               List.of(new Expression.Call(Search.MATCHES, operands)));
-      branches.add(
+      Algebra branch =
           results.size() == 1 && limit == NO_LIMIT
               ? matches
               : ranking.best(
                   new Algebra.Extend(
-                      matches, ranking.score.slot(), new Expression.Call(Search.SCORE, operands))));
+                      matches, ranking.score.slot(), new Expression.Call(Search.SCORE, operands)));
+      branches.add(unlessAmong(predicate, predicates.subList(0, branches.size()), branch));
     }
     return branches.size() == 1 ? branches.getFirst() : ranking.best(Patterns.union(branches));
+  }
+
+  /** Links may yet make two predicates one, which must be searched only once. */
+  private Algebra unlessAmong(Operand predicate, List<Operand> earlier, Algebra branch) {
+    List<Expression> all =
+        Stream.<Expression>concat(Stream.of(predicate), earlier.stream())
+            .filter(Operand.Constant.class::isInstance)
+            .toList();
+    return names.isMerging() && predicate instanceof Operand.Constant && all.size() > 1
+        ? new Algebra.Filter(branch, List.of(new Expression.Call("notin", all)))
+        : branch;
   }
 
   /** Among equal scores, the very text that was typed leads. The columns break other ties. */

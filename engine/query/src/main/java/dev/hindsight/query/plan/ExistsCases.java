@@ -17,6 +17,11 @@ final class ExistsCases {
   /** Each such variable doubles the pattern. A shape that grows past this is refused. */
   static final int MAX_ITEMS = 8192;
 
+  /** A query that is large by itself, as with reasoning, may still have its pattern in 8 cases. */
+  private static final int FREE_DOUBLINGS = 3;
+
+  private int doublings;
+
   private final ShapeNumbers numbering;
   private final Variables.Analysis analysis;
   private final BiFunction<Algebra, Context, Block> blocks;
@@ -58,7 +63,7 @@ final class ExistsCases {
     if (unsure.isEmpty()) {
       return blocks.apply(pattern, context);
     }
-    if (numbering.items() > MAX_ITEMS) {
+    if (doublings >= FREE_DOUBLINGS && numbering.items() > MAX_ITEMS) {
       throw new HindsightException(
           ErrorCode.LIMIT_EXCEEDED,
           "an EXISTS or LATERAL reads too many outer variables that may be unbound; test them in separate filters");
@@ -67,6 +72,7 @@ final class ExistsCases {
     Slots slot = Slots.of(variable);
     Expression isBound = new Expression.Call("bound", List.of(variable));
     List<Block> branches = new ArrayList<>();
+    doublings++;
     for (boolean bound : new boolean[] {true, false}) {
       BlockDraft branch = new BlockDraft(numbering);
       branch.addTail(
@@ -81,6 +87,7 @@ final class ExistsCases {
       branch.addDependent(new Operation.Union(List.of(rest)), analysis.of(pattern), slot);
       branches.add(branch.finish());
     }
+    doublings--;
     BlockDraft either = new BlockDraft(numbering);
     either.add(new Operation.Union(branches), analysis.of(pattern));
     return either.finish();

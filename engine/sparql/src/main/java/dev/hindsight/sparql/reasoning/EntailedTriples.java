@@ -35,6 +35,9 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
    */
   private static final int MOST_SEPARATE = 8;
 
+  /** Where aliases give each of a pattern's roles up to four branches, more share theirs. */
+  private static final int MOST_SEPARATE_MERGED = 16;
+
   List<Algebra> of(Operand subject, Operand predicate, Operand object) {
     return predicate instanceof Operand.Variable any
         ? withAnyProperty(subject, any, object)
@@ -59,14 +62,11 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
     List<Algebra> branches = new ArrayList<>();
     for (List<Role> steps : stepsOfTransitive(below)) {
       if (covered.addAll(steps)) {
-        branches.addAll(closure(from, steps, to, withClasses));
+        branches.addAll(closure(from, steps, to, withClasses, MOST_SEPARATE_MERGED));
       }
     }
-    for (Role each : below) {
-      if (!covered.contains(each)) {
-        branches.addAll(direct(from, each, to, withClasses));
-      }
-    }
+    branches.addAll(
+        direct(from, below.stream().filter(each -> !covered.contains(each)).toList(), to, withClasses));
     return branches;
   }
 
@@ -79,11 +79,11 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
         .toList();
   }
 
-  private List<Algebra> closure(Operand from, List<Role> steps, Operand to, boolean withClasses) {
+  private List<Algebra> closure(Operand from, List<Role> steps, Operand to, boolean withClasses, int mostSeparate) {
     Operand.Variable start = symbols.variable();
     Operand.Variable end = symbols.variable();
     List<Algebra> branches =
-        steps.stream().flatMap(role -> step(start, role, end, withClasses).stream()).toList();
+        bundles(steps, withClasses, mostSeparate).stream().flatMap(bundle -> step(start, bundle, end, withClasses).stream()).toList();
     if (branches.isEmpty()) {
       return branches;
     }
@@ -93,19 +93,45 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
     return fromNoLiteral(from, steps, List.of(walk));
   }
 
-  /** The triples of just this role. */
-  private List<Algebra> direct(Operand from, Role role, Operand to, boolean withClasses) {
-    return fromNoLiteral(from, List.of(role), step(from, role, to, withClasses));
+  /** The triples of just these roles. */
+  private List<Algebra> direct(Operand from, List<Role> roles, Operand to, boolean withClasses) {
+    List<Algebra> branches = new ArrayList<>();
+    for (List<Role> bundle : bundles(roles, withClasses, MOST_SEPARATE_MERGED)) {
+      branches.addAll(fromNoLiteral(from, bundle, step(from, bundle, to, withClasses)));
+    }
+    return branches;
+  }
+
+  /** Parts some roles into those that share their branches. Mostly each is alone. */
+  private List<List<Role>> bundles(List<Role> roles, boolean withClasses, int mostSeparate) {
+    List<List<Role>> bundles = new ArrayList<>();
+    Set<Role> shared = new HashSet<>();
+    for (boolean inverted : List.of(false, true)) {
+      List<Role> own =
+          roles.stream()
+              .filter(it -> it.inverted() == inverted && !(withClasses && hasEntailedClasses(it)))
+              .toList();
+      if (own.size() > 1 && stored.multiplies(own.stream().map(Role::property).toList(), mostSeparate)) {
+        bundles.add(own);
+        shared.addAll(own);
+      }
+    }
+    roles.stream().filter(it -> !shared.contains(it)).forEach(it -> bundles.add(List.of(it)));
+    return bundles;
   }
 
   private boolean hasEntailedClasses(Role role) {
     return role.property().equals(schema.type().property()) && schema.entailsClasses();
   }
 
-  /** A role's triples as a step of a walk, which may lead from a literal. */
-  private List<Algebra> step(Operand from, Role role, Operand to, boolean withClasses) {
+  /** A bundle's triples as a step of a walk, which may lead from a literal. */
+  private List<Algebra> step(Operand from, List<Role> bundle, Operand to, boolean withClasses) {
+    Role role = bundle.getFirst();
     Operand subject = role.inverted() ? to : from;
     Operand object = role.inverted() ? from : to;
+    if (bundle.size() > 1) {
+      return stored.ofAny(subject, bundle.stream().map(Role::property).toList(), object);
+    }
     return withClasses && hasEntailedClasses(role)
         ? types(subject, object)
         : stored.of(subject, role.property(), object);
@@ -151,7 +177,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
     schema.rolesWithDomain(named).forEach(role -> typing.addAll(schema.roles().below(role)));
     Operand.Variable other = symbols.variable();
     // Transitivity adds no place where a role's triples start.
-    typing.forEach(role -> branches.addAll(direct(member, role, other, false)));
+    branches.addAll(direct(member, List.copyOf(typing), other, false));
     return branches;
   }
 
@@ -212,7 +238,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
     Algebra step =
         Algebras.union(
             schema.subclassRoles().stream()
-                .flatMap(role -> step(child, role, parent, false).stream())
+                .flatMap(role -> step(child, List.of(role), parent, false).stream())
                 .toList());
     List<Term> graphs = schema.graphs();
     return graphs == null
@@ -236,13 +262,14 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
     branches.addAll(withValuesOfRoles(from, to, predicate, properties));
     for (Role role : List.of(schema.type(), schema.type().inverse())) {
       if (hasEntailedClasses(role) && !propertiesAbove(role).isEmpty()) {
-        branches.addAll(withEach(direct(from, role, to, true), predicate, propertiesAbove(role)));
+        branches.addAll(withEach(direct(from, List.of(role), to, true), predicate, propertiesAbove(role)));
       }
     }
     for (Term property : schema.transitive()) {
       for (Role role : List.of(Role.of(property), Role.of(property).inverse())) {
         if (!propertiesAbove(role).isEmpty()) {
-          List<Algebra> walk = closure(from, schema.roles().below(role), to, true);
+          // The pattern reads every predicate anyway, and has a walk for each transitive one.
+          List<Algebra> walk = closure(from, schema.roles().below(role), to, true, 1);
           branches.addAll(withEach(walk, predicate, propertiesAbove(role)));
         }
       }
@@ -270,7 +297,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
       if (own.size() <= MOST_SEPARATE) {
         own.forEach(
             (role, terms) ->
-                branches.addAll(withEach(direct(from, role, to, false), variable, terms)));
+                branches.addAll(withEach(direct(from, List.of(role), to, false), variable, terms)));
         continue;
       }
       List<Term> cells = new ArrayList<>();

@@ -1,5 +1,7 @@
 package dev.hindsight.sparql.reasoning;
 
+import dev.hindsight.text.Search;
+import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Operand;
@@ -70,7 +72,7 @@ public record Entailment(boolean reasoning, List<Term> sameAs) {
     return withTemplateBound(merging ? Queries.parseForMerging(text) : parsed, merging);
   }
 
-  /** Whether a filter's list of constants may have become rows to look up. */
+  /** Whether a filter's list of constants may have become rows to look up, or a search's branches. */
   private static boolean mayListConstants(ParsedQuery parsed) {
     return parsed
         .shape()
@@ -80,7 +82,13 @@ public record Entailment(boolean reasoning, List<Term> sameAs) {
             part ->
                 part instanceof Algebra.Table
                     || part instanceof Algebra.PathSearch
+                    || (part instanceof Algebra.Union && part.parts().anyMatch(Entailment::searches))
                     || (part instanceof Algebra.Values values && values.rows().size() > 1));
+  }
+
+  private static boolean searches(Algebra part) {
+    return part.expressions().stream()
+        .anyMatch(it -> it instanceof Expression.Call call && call.function().equals(Search.MATCHES));
   }
 
   /** Has the shape bind a template's IRIs, so that they are merged as all its constants are. */

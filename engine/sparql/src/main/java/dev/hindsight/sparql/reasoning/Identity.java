@@ -19,7 +19,7 @@ public final class Identity {
   public static final Identity NONE = new Identity(Map.of());
 
   /** Finds the links. */
-  public static final Canonical QUERY = TripleQueries.of(List.of(Vocabulary.SAME_AS), List.of());
+  public static final Canonical QUERY = TripleQueries.of(List.of(Vocabulary.SAME_AS), List.of(), List.of());
 
   private static final Comparator<Term> ORDER =
       Comparator.comparing((Term term) -> term.kind() != TermKind.IRI)
@@ -99,7 +99,7 @@ public final class Identity {
     return groups.containsKey(term);
   }
 
-  Term least(Term term) {
+  public Term least(Term term) {
     List<Term> group = groups.get(term);
     return group == null ? term : group.getFirst();
   }

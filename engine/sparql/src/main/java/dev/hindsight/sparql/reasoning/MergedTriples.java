@@ -59,6 +59,34 @@ record MergedTriples(Identity identity, StoredData data, Symbols symbols) {
     return branches;
   }
 
+  /**
+   * Whether more than {@code most} of some properties have triples, and aliases would multiply the
+   * branches of theirs.
+   */
+  boolean multiplies(List<Term> properties, int most) {
+    if (identity.isEmpty()) {
+      return false;
+    }
+    List<Term> predicates = spellings(properties);
+    return predicates.size() > most
+        && predicates.stream()
+            .anyMatch(it -> data.mayHaveAliasSubject(it) || data.mayHaveAliasObject(it));
+  }
+
+  private List<Term> spellings(List<Term> properties) {
+    return properties.stream().flatMap(property -> spellings(property).stream()).toList();
+  }
+
+  /** The triples of several properties, in as few branches as those of one. */
+  List<Algebra> ofAny(Operand subject, List<Term> properties, Operand object) {
+    List<Term> predicates = spellings(properties);
+    Operand.Variable predicate = symbols.variable();
+    return combined(
+        ways(subject, predicates.stream().anyMatch(data::mayHaveAliasSubject)),
+        List.of(new Way(predicate, List.of(symbols.oneOf(predicate, predicates)), List.of())),
+        ways(object, predicates.stream().anyMatch(data::mayHaveAliasObject)));
+  }
+
   List<Algebra> of(Operand subject, Operand.Variable predicate, Operand object) {
     return combined(
         ways(subject, true), ways(predicate, data.mayHaveAliasPredicate()), ways(object, true));

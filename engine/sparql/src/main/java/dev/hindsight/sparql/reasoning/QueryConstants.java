@@ -1,5 +1,13 @@
 package dev.hindsight.sparql.reasoning;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.function.BiConsumer;
+import java.util.TreeSet;
+import java.util.Set;
+import java.util.ArrayList;
+import dev.hindsight.sparql.reasoning.UnmergedNames.Use;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
@@ -9,15 +17,21 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Takes each IRI that a query names or computes for the least of its group. */
+/**
+ * Takes each IRI that a query names or computes for the least of its group, unless it serves as an
+ * {@linkplain UnmergedNames unmerged name}.
+ */
 final class QueryConstants {
   private final Identity identity;
   private final Symbols symbols;
+  private final UnmergedNames names;
   private final Map<Operand, Operand> replaced = new HashMap<>();
+  private final Map<Operand, List<Term>> graphAliases = new HashMap<>();
 
-  QueryConstants(Identity identity, Symbols symbols) {
+  QueryConstants(Identity identity, Symbols symbols, UnmergedNames names) {
     this.identity = identity;
     this.symbols = symbols;
+    this.names = names;
   }
 
   Operand least(Operand place) {
@@ -30,10 +44,21 @@ final class QueryConstants {
         : replaced.computeIfAbsent(place, _ -> symbols.parameter(least));
   }
 
+  Operand least(Operand value, Use use) {
+    return use == Use.NAME ? value : least(value);
+  }
+
   Algebra least(Algebra.Values values) {
+    List<Use> uses = values.slots().stream().map(names::useOf).toList();
     return new Algebra.Values(
         values.slots(),
-        values.rows().stream().map(row -> row.stream().map(this::least).toList()).toList());
+        values.rows().stream()
+            .map(
+                row ->
+                    IntStream.range(0, row.size())
+                        .mapToObj(at -> least(row.get(at), uses.get(at)))
+                        .toList())
+            .toList());
   }
 
   Algebra least(Algebra.Table table) {
@@ -41,22 +66,89 @@ final class QueryConstants {
       return table;
     }
     PackedRows rows = new PackedRows();
-    PackedRows.forEachCell(
-        symbols.valueOf(table.rows()),
-        cell -> rows.add(cell.length() == 0 ? null : identity.least(cell.toTerm())));
+    forEachCell(
+        table,
+        (slot, cell) ->
+            rows.add(cell == null || names.useOf(slot) == Use.NAME ? cell : identity.least(cell)));
     return new Algebra.Table(
         table.slots(), table.total(), symbols.parameter(rows.toTerm()), table.size());
   }
 
-  /** Whether a call may give an alias. */
-  boolean mayComputeAlias(Expression.Call call) {
-    return !identity.isEmpty() && (call.function().equals("iri") || call.function().equals("uri"));
+  /** Gives each cell with its column's slot. Null is UNDEF. */
+  private void forEachCell(Algebra.Table table, BiConsumer<Integer, @Nullable Term> reader) {
+    int[] at = {0};
+    PackedRows.forEachCell(
+        symbols.valueOf(table.rows()),
+        cell ->
+            reader.accept(
+                table.slots().get(at[0]++ % table.slots().size()),
+                cell.length() == 0 ? null : cell.toTerm()));
   }
 
-  /** Whether any part of an expression may give an alias. */
-  boolean computesIri(Expression expression) {
+  /**
+   * For the variable of a GRAPH, the aliases that the query names for it, each followed by the
+   * least of its group. There are none for any other place.
+   */
+  List<Term> aliasesNamedFor(Operand place) {
+    return !names.isGraph(place)
+        ? List.of()
+        : graphAliases.computeIfAbsent(
+            place,
+            _ ->
+                namedFor((Operand.Variable) place).stream()
+                    .filter(identity::isAlias)
+                    .flatMap(alias -> Stream.of(alias, identity.least(alias)))
+                    .toList());
+  }
+
+  private Set<Term> namedFor(Operand.Variable variable) {
+    Set<Term> named = new TreeSet<>();
+    List<Expression> values = new ArrayList<>(names.tiedTo(variable).toList());
+    for (Algebra data : names.tables()) {
+      if (data instanceof Algebra.Values(var slots, var rows) && slots.contains(variable.slot())) {
+        rows.forEach(row -> values.add(row.get(slots.indexOf(variable.slot()))));
+      } else if (data instanceof Algebra.Table table) {
+        forEachCell(
+            table,
+            (slot, cell) -> {
+              if (slot == variable.slot() && cell != null) {
+                named.add(cell);
+              }
+            });
+      }
+    }
+    for (Expression value : values) {
+      if (value instanceof Operand.Constant || value instanceof Operand.Parameter) {
+        named.add(symbols.valueOf((Operand) value));
+      }
+    }
+    return named;
+  }
+
+  /** Whether a call may give an alias that has to be merged. */
+  boolean mayComputeAlias(Expression.Call call, Use use) {
+    return !identity.isEmpty()
+        && (UnmergedNames.isDatatype(call) ? use == Use.ID : use != Use.NAME && isIri(call));
+  }
+
+  private static boolean isIri(Expression.Call call) {
+    return call.function().equals("iri") || call.function().equals("uri");
+  }
+
+  static boolean callsIri(Expression expression) {
     return expression instanceof Expression.Call call
-        && (mayComputeAlias(call) || call.arguments().stream().anyMatch(this::computesIri));
+        && (isIri(call) || call.arguments().stream().anyMatch(QueryConstants::callsIri));
+  }
+
+  /** Whether any part of an expression may give such an alias. */
+  boolean computesAlias(Expression expression, Use use) {
+    if (identity.isEmpty() || !(expression instanceof Expression.Call call)) {
+      return false;
+    }
+    List<Use> uses = names.usesIn(call, use);
+    return mayComputeAlias(call, use)
+        || IntStream.range(0, uses.size())
+            .anyMatch(at -> computesAlias(call.arguments().get(at), uses.get(at)));
   }
 
   /** Extends a pattern's solutions by the least of the group of a call's value. */

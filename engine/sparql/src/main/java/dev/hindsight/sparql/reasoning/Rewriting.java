@@ -48,7 +48,7 @@ public final class Rewriting {
           Shape old = query.shape();
           Symbols symbols = new Symbols(old.slots(), query.parameters());
           var root =
-              new ShapeRewriter(schema, identity, data, symbols)
+              new ShapeRewriter(old.root(), schema, identity, data, symbols)
                   .rewrite(
                       old.root(),
                       new ShapeRewriter.Context(holdsSchema, false, !old.readers().isEmpty()));

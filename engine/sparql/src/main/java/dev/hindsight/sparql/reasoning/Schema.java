@@ -90,18 +90,30 @@ public final class Schema {
   public Canonical query(Predicate<Term> wanted) {
     return TripleQueries.of(
         Stream.concat(
-                Stream.of(SUBCLASS, SUBPROPERTY, INVERSE, DOMAIN, RANGE)
-                    .flatMap(predicate -> roles.below(roleOf(predicate)).stream())
-                    .flatMap(role -> spellings(role.property())),
-                UNUSED_PREDICATES.stream())
+                Stream.of(SUBCLASS, SUBPROPERTY, INVERSE, DOMAIN, RANGE), UNUSED_PREDICATES.stream())
+            .flatMap(this::spellingsBelow)
+            .map(Role::property)
             .distinct()
             .filter(wanted)
             .toList(),
-        Stream.concat(Stream.of(SYMMETRIC, TRANSITIVE), UNUSED_CLASSES.stream()).toList());
+        spellingsBelow(TYPE)
+            .filter(role -> role.property().equals(TYPE) || wanted.test(role.property()))
+            .toList(),
+        Stream.concat(Stream.of(SYMMETRIC, TRANSITIVE), UNUSED_CLASSES.stream())
+            .flatMap(kind -> classes.below(identity.least(kind)).stream())
+            .flatMap(kind -> identity.groupOf(kind).stream())
+            .distinct()
+            .toList());
   }
 
-  private Stream<Term> spellings(Term predicate) {
-    return identity.groupOf(predicate).stream().filter(term -> term.kind() == TermKind.IRI);
+  /** The roles at or below a predicate, as they may be stored. */
+  private Stream<Role> spellingsBelow(Term predicate) {
+    return roles.below(roleOf(predicate)).stream()
+        .flatMap(
+            role ->
+                identity.groupOf(role.property()).stream()
+                    .filter(term -> term.kind() == TermKind.IRI)
+                    .map(term -> new Role(term, role.inverted())));
   }
 
   /** How many triples it was made from, used or not. */
@@ -190,9 +202,7 @@ public final class Schema {
                 identity.least(axiom.predicate()),
                 identity.least(axiom.object()));
         omitsLiterals |= axiom.object().kind().isLiteral();
-        if (axiom.object().kind().isLiteral()
-            || UNUSED_PREDICATES.contains(axiom.predicate())
-            || (axiom.predicate().equals(TYPE) && UNUSED_CLASSES.contains(axiom.object()))) {
+        if (axiom.object().kind().isLiteral()) {
           unused.add(merged);
         } else {
           byPredicate.computeIfAbsent(merged.predicate(), _ -> new ArrayList<>()).add(merged);
@@ -202,7 +212,8 @@ public final class Schema {
     }
 
     void run() {
-      readRoles();
+      readHierarchies();
+      noteUnusedKinds();
       // Entailed classes would feed these axioms again, which no finite union spells out.
       List<Role> aboveType = roles.above(List.of(type));
       if (aboveType.contains(type.inverse())) {
@@ -213,7 +224,7 @@ public final class Schema {
           unused.add(new Axiom(role.property(), type.property(), TRANSITIVE));
         }
       }
-      forEach(SUBCLASS, classes::add);
+      Set<Term> kindsOfProperty = classesBelow(List.of(SYMMETRIC, TRANSITIVE));
       for (Term side : List.of(DOMAIN, RANGE)) {
         forEach(
             side,
@@ -222,6 +233,10 @@ public final class Schema {
               if (aboveType.contains(role) || aboveType.contains(role.inverse())) {
                 unused.add(new Axiom(property, side, domain));
               } else {
+                if (kindsOfProperty.contains(domain)) {
+                  // It gives members that class, but not what the class means.
+                  unused.add(new Axiom(property, side, domain));
+                }
                 domains.computeIfAbsent(role, _ -> new ArrayList<>(1)).add(domain);
                 for (Term each : classes.above(List.of(domain))) {
                   rolesByDomain.computeIfAbsent(each, _ -> new ArrayList<>(1)).add(role);
@@ -236,17 +251,11 @@ public final class Schema {
       firstUnused = unused.stream().map(Axiom::toString).sorted().limit(LISTED_UNUSED).toList();
     }
 
-    private void readRoles() {
+    /** Each kind of axiom may add ways to state the others, so it reads until none is new. */
+    private void readHierarchies() {
       builtIn(EQUIVALENT_CLASS, SUBCLASS);
       builtIn(EQUIVALENT_PROPERTY, SUBPROPERTY);
-      for (Axiom typing : byPredicate.getOrDefault(type.property(), List.of())) {
-        Role role = Role.of(typing.subject());
-        if (typing.object().equals(identity.least(SYMMETRIC))) {
-          include(role, role.inverse());
-        } else if (typing.object().equals(identity.least(TRANSITIVE))) {
-          transitive.add(role.property());
-        }
-      }
+      Set<Role> readForClasses = new HashSet<>();
       int known;
       do {
         known = inclusions.size();
@@ -257,7 +266,41 @@ public final class Schema {
               include(Role.of(one), Role.of(other).inverse());
               include(Role.of(other), Role.of(one).inverse());
             });
+        for (Role role : roles.below(roleOf(SUBCLASS))) {
+          if (readForClasses.add(role)) {
+            forEach(role, classes::add);
+          }
+        }
+        forEachMember(List.of(SYMMETRIC), (it, _) -> include(Role.of(it), Role.of(it).inverse()));
       } while (inclusions.size() > known);
+      forEachMember(List.of(TRANSITIVE), (it, _) -> transitive.add(it));
+    }
+
+    private void noteUnusedKinds() {
+      for (Term predicate : UNUSED_PREDICATES) {
+        for (Role role : roles.below(roleOf(predicate))) {
+          unused.addAll(byPredicate.getOrDefault(role.property(), List.of()));
+        }
+      }
+      forEachMember(UNUSED_CLASSES, (it, kind) -> unused.add(new Axiom(it, type.property(), kind)));
+    }
+
+    private Set<Term> classesBelow(List<Term> kinds) {
+      Set<Term> below = new HashSet<>();
+      kinds.forEach(kind -> below.addAll(classes.below(identity.least(kind))));
+      return below;
+    }
+
+    /** Gives each member of some classes, with the class that is stated for it. */
+    private void forEachMember(List<Term> kinds, BiConsumer<Term, Term> memberAndClass) {
+      Set<Term> below = classesBelow(kinds);
+      forEach(
+          TYPE,
+          (member, stated) -> {
+            if (below.contains(stated)) {
+              memberAndClass.accept(member, stated);
+            }
+          });
     }
 
     private void builtIn(Term equivalence, Term inclusion) {
@@ -276,13 +319,15 @@ public final class Schema {
 
     /** Gives the two ends of each axiom with a predicate, or with a role below it. */
     private void forEach(Term predicate, BiConsumer<Term, Term> ends) {
-      for (Role role : roles.below(roleOf(predicate))) {
-        for (Axiom axiom : byPredicate.getOrDefault(role.property(), List.of())) {
-          if (role.inverted()) {
-            ends.accept(axiom.object(), axiom.subject());
-          } else {
-            ends.accept(axiom.subject(), axiom.object());
-          }
+      roles.below(roleOf(predicate)).forEach(role -> forEach(role, ends));
+    }
+
+    private void forEach(Role role, BiConsumer<Term, Term> ends) {
+      for (Axiom axiom : byPredicate.getOrDefault(role.property(), List.of())) {
+        if (role.inverted()) {
+          ends.accept(axiom.object(), axiom.subject());
+        } else {
+          ends.accept(axiom.subject(), axiom.object());
         }
       }
     }

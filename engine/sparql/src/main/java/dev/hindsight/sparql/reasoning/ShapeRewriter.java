@@ -1,5 +1,8 @@
 package dev.hindsight.sparql.reasoning;
 
+import java.util.function.Function;
+import dev.hindsight.core.Term;
+import dev.hindsight.sparql.reasoning.UnmergedNames.Use;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -46,21 +49,23 @@ final class ShapeRewriter {
   private final Identity identity;
   private final Symbols symbols;
   private final MergedTriples stored;
+  private final UnmergedNames names;
   private final QueryConstants constants;
 
-  ShapeRewriter(Schema schema, Identity identity, StoredData data, Symbols symbols) {
+  /** For the parts of one root. */
+  ShapeRewriter(Algebra root, Schema schema, Identity identity, StoredData data, Symbols symbols) {
     this.schema = schema;
     this.identity = identity;
     this.symbols = symbols;
     stored = new MergedTriples(identity, data, symbols);
-    constants = new QueryConstants(identity, symbols);
+    names = identity.isEmpty() ? new UnmergedNames() : new UnmergedNames(root);
+    constants = new QueryConstants(identity, symbols, names);
   }
 
   Algebra rewrite(Algebra algebra, Context around) {
     Context context = around.below(algebra);
     return switch (algebra) {
-      case Algebra.Triple triple -> triple(triple, new ArrayList<>(), context);
-      case Algebra.Closure path -> path(path, List.of(), context);
+      case Algebra.Triple _, Algebra.Closure _ -> join(List.of(algebra), new ArrayList<>(), context);
       case Algebra.Join(var inputs) -> join(inputs, new ArrayList<>(), context);
       case Algebra.Union(var inputs) ->
           Algebras.union(inputs.stream().map(input -> rewrite(input, context)).toList());
@@ -87,7 +92,7 @@ final class ShapeRewriter {
       }
       case Algebra.Extend(var input, int slot, var value) -> {
         Solutions rows = new Solutions(rewrite(input, context), context);
-        Expression own = rows.value(value);
+        Expression own = rows.value(value, names.useOf(slot));
         yield new Algebra.Extend(rows.pattern, slot, own);
       }
       case Algebra.Group group -> group(group, context);
@@ -95,7 +100,7 @@ final class ShapeRewriter {
         Solutions rows = new Solutions(rewrite(input, context), context);
         List<Algebra.SortKey> own =
             keys.stream()
-                .map(key -> new Algebra.SortKey(rows.value(key.value()), key.direction()))
+                .map(key -> new Algebra.SortKey(rows.value(key.value(), Use.OTHER), key.direction()))
                 .toList();
         yield new Algebra.Order(rows.pattern, own);
       }
@@ -126,7 +131,9 @@ final class ShapeRewriter {
     List<Aggregate> aggregates =
         distinctly == null || rows.pattern.equals(group.input()) ? group.aggregates() : distinctly;
     List<Aggregate> own =
-        aggregates.stream().map(it -> it.with(it.slot(), rows.values(it.arguments()))).toList();
+        aggregates.stream()
+            .map(it -> it.with(it.slot(), it.arguments().stream().map(value -> rows.value(value, names.useOf(it.slot()))).toList()))
+            .toList();
     return new Algebra.Group(rows.pattern, group.keys(), own);
   }
 
@@ -171,12 +178,59 @@ final class ShapeRewriter {
     for (Algebra input : inputs) {
       rewritten.add(
           switch (input) {
-            case Algebra.Triple triple -> triple(triple, conditions, context);
-            case Algebra.Closure path -> path(path, inputs, context);
+            case Algebra.Triple(var subject, var predicate, var object) ->
+                aboutGraphs(
+                    subject,
+                    object,
+                    conditions,
+                    (from, to, tests) -> triple(new Algebra.Triple(from, predicate, to), tests, context));
+            case Algebra.Closure it ->
+                aboutGraphs(
+                    it.subject(),
+                    it.object(),
+                    conditions,
+                    (from, to, _) ->
+                        path(
+                            new Algebra.Closure(
+                                from, to, it.step(), it.from(), it.to(), it.reflexive(), it.transitive()),
+                            inputs,
+                            context));
             default -> rewrite(input, context);
           });
     }
     return Algebras.join(rewritten);
+  }
+
+  /** Rewrites a triple or a path, with some ends in place of its own. */
+  private interface Between {
+    Algebra ends(Operand from, Operand to, List<Expression> conditions);
+  }
+
+  /**
+   * What the data says of a graph is said of the least of its group. So an end that the query gives
+   * another name of that group matches there too, as it would if the name were written in.
+   */
+  private Algebra aboutGraphs(Operand from, Operand to, List<Expression> conditions, Between pattern) {
+    if (constants.aliasesNamedFor(from).isEmpty() && constants.aliasesNamedFor(to).isEmpty()) {
+      return pattern.ends(from, to, conditions);
+    }
+    return orLeast(
+        from,
+        start ->
+            to.equals(from)
+                ? pattern.ends(start, start, new ArrayList<>())
+                : orLeast(to, end -> pattern.ends(start, end, new ArrayList<>())));
+  }
+
+  private Algebra orLeast(Operand end, Function<Operand, Algebra> pattern) {
+    List<Term> aliases = constants.aliasesNamedFor(end);
+    if (aliases.isEmpty()) {
+      return pattern.apply(end);
+    }
+    Operand.Variable least = symbols.variable();
+    Algebra pairs = symbols.table(aliases, (Operand.Variable) end, least);
+    return Algebras.union(
+        List.of(pattern.apply(end), Algebras.join(List.of(pairs, pattern.apply(least)))));
   }
 
   /** A condition on its variables alone moves into each branch, where an index may serve it. */
@@ -190,7 +244,7 @@ final class ShapeRewriter {
     }
     List<Expression> own =
         conditions.stream()
-            .filter(it -> it.isDeterministic() && !it.hasExists() && !constants.computesIri(it))
+            .filter(it -> it.isDeterministic() && !it.hasExists() && !constants.computesAlias(it, Use.OTHER))
             .filter(it -> it.slots().findAny().isPresent())
             .filter(it -> it.slots().allMatch(slot -> mentions(triple, slot)))
             .toList();
@@ -293,14 +347,23 @@ final class ShapeRewriter {
 
   private Algebra optional(Algebra.LeftJoin join, Context context) {
     Algebra left = rewrite(join.left(), context);
-    Solutions right = new Solutions(rewrite(join.right(), context), context);
-    List<Expression> conditions = right.values(join.conditions());
-    if (right.isExtended) {
+    Algebra right = rewrite(join.right(), context);
+    return new Algebra.LeftJoin(
+        left, right, join.conditions().stream().map(it -> onBothSides(it, context)).toList());
+  }
+
+  /** Neither side of an OPTIONAL can bind what its condition needs, so an EXISTS does. */
+  private Expression onBothSides(Expression condition, Context context) {
+    Solutions row = new Solutions(new Algebra.Join(List.of()), context);
+    Expression test = row.value(condition, Use.OTHER);
+    if (row.isExtended && QueryConstants.callsIri(condition)) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
           "with sameAs, the FILTER of an OPTIONAL cannot call IRI(); BIND its value first");
     }
-    return new Algebra.LeftJoin(left, right.pattern, conditions);
+    return row.isExtended
+        ? new Expression.Exists(new Algebra.Filter(row.pattern, List.of(test)))
+        : test;
   }
 
   /** A rewritten pattern, which grows by what the expressions on its solutions need bound. */
@@ -315,17 +378,22 @@ final class ShapeRewriter {
     }
 
     List<Expression> values(List<Expression> expressions) {
-      return expressions.stream().map(this::value).toList();
+      return expressions.stream().map(it -> value(it, Use.OTHER)).toList();
     }
 
-    Expression value(Expression expression) {
+    Expression value(Expression expression, Use use) {
       return switch (expression) {
-        case Operand operand -> constants.least(operand);
+        case Operand operand -> constants.least(operand, use);
         case Expression.Exists(Algebra inner) ->
             new Expression.Exists(rewrite(inner, new Context(context.holdsSchema, true, true)));
-        case Expression.Call(String function, var arguments) -> {
-          Expression.Call call = new Expression.Call(function, values(arguments));
-          if (!constants.mayComputeAlias(call)) {
+        case Expression.Call written -> {
+          List<Use> uses = names.usesIn(written, use);
+          List<Expression> arguments = new ArrayList<>();
+          for (int at = 0; at < uses.size(); at++) {
+            arguments.add(value(written.arguments().get(at), uses.get(at)));
+          }
+          Expression.Call call = new Expression.Call(written.function(), List.copyOf(arguments));
+          if (!constants.mayComputeAlias(call, use)) {
             yield call;
           }
           Operand.Variable least = symbols.variable();

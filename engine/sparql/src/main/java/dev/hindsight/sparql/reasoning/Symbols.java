@@ -16,6 +16,10 @@ final class Symbols {
 
   private final List<Term> parameters;
   private final IdentityHashMap<IndexedRows, Operand> tables = new IdentityHashMap<>();
+
+  /** Many branches may list one group of ids. */
+  private final IdentityHashMap<List<Term>, IndexedRows> lists = new IdentityHashMap<>();
+
   private int slots;
   private long addedBytes;
 
@@ -53,14 +57,18 @@ final class Symbols {
       return new Algebra.Values(
           List.of(variable.slot()), terms.stream().map(it -> List.of(parameter(it))).toList());
     }
-    return table(terms, variable);
+    return table(lists.computeIfAbsent(terms, _ -> indexed(1, terms)), variable);
   }
 
   /** From the cells, row by row. */
   Algebra table(List<Term> cells, Operand.Variable... columns) {
-    IndexedRows rows = IndexedRows.of(columns.length, cells);
+    return table(indexed(columns.length, cells), columns);
+  }
+
+  private IndexedRows indexed(int width, List<Term> cells) {
+    IndexedRows rows = IndexedRows.of(width, cells);
     addedBytes += rows.bytes();
-    return table(rows, columns);
+    return rows;
   }
 
   Algebra table(IndexedRows rows, Operand.Variable... columns) {

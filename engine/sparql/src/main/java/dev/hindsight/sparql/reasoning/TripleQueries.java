@@ -1,5 +1,6 @@
 package dev.hindsight.sparql.reasoning;
 
+import java.util.function.Function;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Operand;
@@ -9,10 +10,13 @@ import java.util.List;
 
 /** Makes the queries that read schemas and links. A row is a subject, a predicate and an object. */
 final class TripleQueries {
+  /** Up to so many, a pattern each tells a watch exactly which writes matter. */
+  private static final int MOST_TYPE_PATTERNS = 1024;
+
   private TripleQueries() {}
 
-  /** For the triples that have one of some predicates, or that give one of some classes. */
-  static Canonical of(List<Term> predicates, List<Term> classes) {
+  /** For the triples that have one of some predicates, or give one of some classes by a role. */
+  static Canonical of(List<Term> predicates, List<Role> typing, List<Term> classes) {
     Symbols symbols = new Symbols(0, new Term[0]);
     Operand.Variable subject = symbols.variable();
     Operand.Variable predicate = symbols.variable();
@@ -23,13 +27,25 @@ final class TripleQueries {
       branches.add(
           new Algebra.Extend(new Algebra.Triple(subject, named, object), predicate.slot(), named));
     }
-    Operand type = new Operand.Constant(Vocabulary.TYPE);
-    for (Term each : classes) {
-      Operand named = symbols.parameter(each);
-      Algebra members = new Algebra.Triple(subject, type, named);
-      branches.add(
-          new Algebra.Extend(
-              new Algebra.Extend(members, predicate.slot(), type), object.slot(), named));
+    for (Role role : typing) {
+      Operand type = new Operand.Constant(role.property());
+      Operand.Variable ofClass = role.inverted() ? subject : object;
+      Function<Operand, Algebra> members =
+          named ->
+              new Algebra.Extend(
+                  role.inverted()
+                      ? new Algebra.Triple(named, type, object)
+                      : new Algebra.Triple(subject, type, named),
+                  predicate.slot(),
+                  type);
+      if ((long) typing.size() * classes.size() > MOST_TYPE_PATTERNS) {
+        branches.add(Algebras.join(List.of(members.apply(ofClass), symbols.oneOf(ofClass, classes))));
+        continue;
+      }
+      for (Term each : classes) {
+        Operand named = symbols.parameter(each);
+        branches.add(new Algebra.Extend(members.apply(named), ofClass.slot(), named));
+      }
     }
     List<Integer> outputs = List.of(subject.slot(), predicate.slot(), object.slot());
     return Canonical.of(

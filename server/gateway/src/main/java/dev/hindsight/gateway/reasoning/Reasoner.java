@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.reasoning;
 
+import java.util.Arrays;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.algebra.Canonical;
@@ -176,7 +177,8 @@ public final class Reasoner implements MemoryAccount.Cache {
       schema =
           Fiber.offload(
               axioms.triples().size(), () -> Schema.of(axioms.triples(), identity, sources));
-      if (schema.query(data::mayHave).shape().equals(wanted.shape())) {
+      Canonical next = schema.query(data::mayHave);
+      if (next.shape().equals(wanted.shape()) && Arrays.equals(next.parameters(), wanted.parameters())) {
         return new Read(schema, schema.query(_ -> true), axioms.bytes(), mayKeep);
       }
       axioms.reset();

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.reasoning;
 
+import dev.hindsight.core.Term;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.sparql.ParsedQuery;
@@ -66,6 +67,11 @@ public final class Rules {
   /** Whether an answer by these rules may be kept, in the result cache or in a view. */
   public boolean allowCaching() {
     return kept != null;
+  }
+
+  /** The term that stands for one in answers. */
+  public Term least(Term term) {
+    return identity.least(term);
   }
 
   public int unusedAxioms() {

@@ -53,8 +53,8 @@ record RandomOntology(Random random) {
       case 3, 4, 5 -> new Triple(property(), SUBPROPERTY, property());
       case 6 -> new Triple(type(), pick(SAME_CLASS, KIND_OF), type());
       case 7 -> new Triple(property(), pick(SAME_PROPERTY, INVERSE, INVERSE), property());
-      case 8 -> new Triple(property(), TYPE, SYMMETRIC);
-      case 9, 10 -> new Triple(property(), TYPE, TRANSITIVE);
+      case 8 -> new Triple(property(), pick(TYPE, TYPE, IS_A), SYMMETRIC);
+      case 9, 10 -> new Triple(property(), pick(TYPE, TYPE, IS_A), TRANSITIVE);
       case 11, 12, 13 -> new Triple(property(), pick(DOMAIN, RANGE), type());
       case 14 -> new Triple(type(), Materializer.owl("disjointWith"), type());
       default ->
@@ -74,7 +74,7 @@ record RandomOntology(Random random) {
       triples.add(new Triple("<urn:w:" + at + ">", SUBCLASS, top));
     }
     String upper = property();
-    for (int at = pick(0, 10); at > 0; at--) {
+    for (int at = pick(0, 10, 20); at > 0; at--) {
       triples.add(new Triple("<urn:x:" + at + ">", SUBPROPERTY, upper));
       triples.add(new Triple(node(), "<urn:x:" + at + ">", pick(node(), node(), literal())));
     }

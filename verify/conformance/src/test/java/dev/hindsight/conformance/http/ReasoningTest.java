@@ -1,5 +1,8 @@
 package dev.hindsight.conformance.http;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -25,6 +28,7 @@ class ReasoningTest extends OnSmallCluster {
   private static final String PREFIXES =
       """
       PREFIX : <urn:> PREFIX owl: <http://www.w3.org/2002/07/owl#>
+      PREFIX rdf: <http://www.w3.org/1999/02/22-rdf-syntax-ns#>
       PREFIX rdfs: <http://www.w3.org/2000/01/rdf-schema#>
       """;
   private static final String DRUGS = "SELECT ?d { ?d a :Drug }";
@@ -256,6 +260,138 @@ class ReasoningTest extends OnSmallCluster {
         "SELECT ?d { VALUES ?name { 'jantoven' 'none' } ?d <http://jena.apache.org/text#query> ?name }";
     assertEquals(List.of("coumadin", "warfarin"), rows(client.get(target(query, REASONING))));
     assertEquals(List.of("coumadin"), rows(client.get(target(query, BOTH))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        ":is rdfs:subPropertyOf rdf:type . :in :is owl:KIND",
+        ":has owl:inverseOf rdf:type . owl:KIND :has :in",
+        ":Mine rdfs:subClassOf [ rdfs:subClassOf owl:KIND ] . :in a :Mine",
+        "owl:KIND owl:equivalentClass :Mine . :is owl:sameAs rdf:type . :in :is :Mine",
+        "<a:Mine> owl:sameAs owl:KIND . :in a <a:Mine>"
+      })
+  void aKindOfPropertyCountsHoweverItIsEntailed(String axioms) {
+    insert("a", ":hand :in :arm . :arm :in :body");
+    String query = target("SELECT ?o { :hand :in ?o }", BOTH);
+    insert("b", axioms.replace("KIND", "TransitiveProperty"));
+    assertEquals(List.of("arm", "body"), rows(client.get(query)));
+    client.update("CLEAR GRAPH <urn:store:b>").ok();
+    insert("b", axioms.replace("KIND", "SymmetricProperty"));
+    assertEquals(List.of("hand"), rows(client.get(target("SELECT ?o { ?o :in :arm . :arm :in ?o FILTER(?o != :body) }", BOTH))));
+    client.update("CLEAR GRAPH <urn:store:b>").ok();
+    insert("b", axioms.replace("KIND", "FunctionalProperty"));
+    assertEquals("1", client.get(query).ok().header(UNUSED));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "VALUES ?g { store:b } DOSE |",
+        "VALUES ?g { MANY store:b } DOSE |",
+        "DOSE FILTER(?g = store:b) |",
+        "DOSE FILTER(?g != store:a) |",
+        "DOSE FILTER(?g NOT IN (store:a, :c)) |",
+        "DOSE FILTER(STR(?g) = 'urn:store:b') |",
+        "BIND(IRI('urn:store:b') AS ?g) DOSE |",
+        "VALUES ?x { store:b } DOSE FILTER(?g = ?x) |",
+        "GRAPH store:b { :drug :dose ?dose } BIND(store:b AS ?g) |",
+        "{ SELECT (MAX(?x) AS ?g) { GRAPH ?x { :drug :dose [] } } } DOSE FILTER(?g = store:b) |",
+        "VALUES ?g { store:b } DOSE ?g :from :trial |",
+        "DOSE | &$g=%3Curn:store:b%3E",
+        "DOSE ?g :from :trial | &$g=%3Curn:store:b%3E"
+      })
+  void aLinkedGraphIsTakenAsItIsNamed(String where, String parameters) {
+    insert("a", ":drug :dose 5");
+    insert("b", ":drug :dose 50 . <urn:store:b> owl:sameAs <urn:store:a> ; :from :trial");
+    String many = IntStream.range(0, 3000).mapToObj(at -> ":g" + at).collect(Collectors.joining(" "));
+    String query =
+        PREFIXES
+            + "PREFIX store: <urn:store:> SELECT ?g ?dose { %s }"
+                .formatted(where.replace("DOSE", "GRAPH ?g { :drug :dose ?dose }").replace("MANY", many));
+    String target = "/sparql?format=csv&" + BOTH + (parameters == null ? "" : parameters);
+    assertEquals(List.of("store:b,50"), rows(client.send("POST", target, "application/sparql-query", query)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "FILTER(DATATYPE(?o) = :mg)",
+        "FILTER(DATATYPE(?o) IN (:kg, :mg))",
+        "FILTER(sameTerm(?o, STRDT('300', :mg)))",
+        "BIND(DATATYPE(?o) AS ?t) FILTER(?t = :mg)",
+        "VALUES ?t { :mg } FILTER(?o = STRDT('300', ?t))",
+        "BIND(DATATYPE(?o) AS ?t) ?t rdfs:label 'milligram'",
+        ". ?t rdfs:label 'milligram' FILTER(DATATYPE(?o) = ?t)",
+        "OPTIONAL { ?t rdfs:label ?l FILTER(DATATYPE(?o) = ?t) } FILTER(BOUND(?l))"
+      })
+  void aLinkHidesNoLiteralOfItsDatatype(String test) {
+    insert("a", ":aspirin :dose '300'^^:mg . :heparin :dose 3 . :mg rdfs:label 'milligram'");
+    insert("b", ":mg owl:sameAs :aMilligram");
+    for (String parameters : List.of("", BOTH)) {
+      assertEquals(List.of("aspirin"), rows(client.get(target("SELECT ?d { ?d :dose ?o " + test + " }", parameters))));
+    }
+  }
+
+  /** Each mentions two linked ids, X and Y, where the parser takes repeated terms only once. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ?s { ?s <http://jena.apache.org/text#query> (X Y 'aspirin') }",
+        "SELECT ?s { ?s <http://jena.apache.org/text#query> (X :other Y 'aspirin' 2) }",
+        "SELECT ?s { VALUES ?w { 'aspirin' } ?s <http://jena.apache.org/text#query> (X Y ?w) }",
+        "SELECT ?s { ?s ?p ?o FILTER(?p IN (X, Y)) }",
+        "SELECT ?s { ?s ?p ?o FILTER(?p = X || ?s = Y || ?p = Y) }",
+        "SELECT ?s { ?s X|Y ?o }",
+        "CONSTRUCT { ?s X ?o ; Y ?o } { ?s X ?o }"
+      })
+  void linkedIdsAndParametersEqualTheQueryWrittenOut(String query) {
+    insert("a", ":s1 :name 'aspirin' . :s2 :name 'aspirin plus' . :name a :Label");
+    insert("b", ":title owl:sameAs :name");
+    List<String> expected = lines(query.replace("X", ":name").replace("Y", ":name"), "");
+    assertFalse(expected.isEmpty());
+    assertEquals(expected, lines(query.replace("X", ":title").replace("Y", ":name"), ""));
+    if (!query.contains("|Y")) {
+      assertEquals(
+          expected,
+          lines(query.replace("X", "$x").replace("Y", "$y"), "&$x=%3Curn:title%3E&$y=%3Curn:name%3E"));
+    }
+  }
+
+  private List<String> lines(String query, String parameters) {
+    return client
+        .with("Accept", "text/csv, application/n-triples")
+        .send("POST", "/sparql?sameAs=urn:store:b" + parameters, "application/sparql-query", PREFIXES + query)
+        .ok()
+        .body()
+        .lines()
+        .sorted()
+        .toList();
+  }
+
+  /** Like OBO's Relation Ontology: a tree of properties with inverses, and many transitive. */
+  @Test
+  void oneLinkChangesNoAnswerOverAnOntologyOfRelations() {
+    StringBuilder triples = new StringBuilder(":t900 owl:sameAs :t901 . ");
+    for (int at = 0; at < 255; at++) {
+      triples.append(
+          ":r%1$d rdfs:subPropertyOf :r%2$d ; owl:inverseOf :i%1$d ; a %3$s . :t%4$d :r%1$d :t%5$d . "
+              .formatted(at, (at - 1) / 2, at % 3 == 0 ? "owl:TransitiveProperty" : ":Plain", 2 * at, 2 * at + 1));
+    }
+    insert("b", triples.toString());
+    for (String where :
+        List.of(
+            "{ :t6 ?p ?o } UNION { ?o ?p :t6 }",
+            ":t6 ?p ?o . ?o ?q ?z",
+            ":t6 :r0 ?o . ?o :i1 ?z",
+            "VALUES (?a ?b) { (:t6 UNDEF) (UNDEF :t7) } FILTER EXISTS { ?a ?p ?x FILTER(?x = ?b) }",
+            "SERVICE <http://www.ontotext.com/path#search> { [] <http://www.ontotext.com/path#findPath> <http://www.ontotext.com/path#distance> ; <http://www.ontotext.com/path#sourceNode> :t6 ; <http://www.ontotext.com/path#destinationNode> ?o }")) {
+      String query = "SELECT * { " + where + " }";
+      List<String> expected = rows(client.get(target(query, REASONING)));
+      assertFalse(expected.isEmpty());
+      assertEquals(expected, rows(client.get(target(query, BOTH))), where);
+    }
   }
 
   @Test
