@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.jena.graph.Node;
 import org.apache.jena.graph.Triple;
 import org.apache.jena.sparql.core.TriplePath;
@@ -35,6 +36,10 @@ import org.jspecify.annotations.Nullable;
 final class PathSearches {
   private static final String NAMESPACE = "http://www.ontotext.com/path#";
   static final Term SERVICE = Term.iri(NAMESPACE + "search");
+
+  /** The inner SERVICE of this name, or of the settings' subject, holds the edge pattern. */
+  private static final String EDGES = "urn:path";
+
   private static final int DEFAULT_MAX_LENGTH = 8;
 
   private static final Set<String> SETTINGS =
@@ -59,6 +64,11 @@ final class PathSearches {
   private final Set<Node> subjects = new HashSet<>();
   private final ElementGroup edge = new ElementGroup();
 
+  /** The part of the edge pattern that stands beside the settings. */
+  private final ElementGroup beside = new ElementGroup();
+
+  private final List<Node> services = new ArrayList<>();
+
   PathSearches(Names names) {
     this.names = names;
   }
@@ -67,6 +77,8 @@ final class PathSearches {
     names.countPathSearch();
     (body instanceof ElementGroup group ? group.getElements() : List.of(body)).forEach(this::read);
     require(subjects.size() <= 1, "takes one search, so all its settings need one subject");
+    services.forEach(this::requireEdges);
+    requireNothingOuterBeside();
     PathQuery.Kind kind = kind();
     Operand source = end("sourceNode");
     Operand destination = end("destinationNode");
@@ -133,7 +145,10 @@ final class PathSearches {
 
   private void read(Element element) {
     switch (element) {
-      case ElementService nested -> edge.addElement(nested.getElement());
+      case ElementService nested -> {
+        services.add(names.bindings().writtenIn(nested.getServiceNode()));
+        edge.addElement(nested.getElement());
+      }
       case ElementPathBlock block -> {
         ElementPathBlock others = new ElementPathBlock();
         for (TriplePath triple : block.getPattern()) {
@@ -147,10 +162,89 @@ final class PathSearches {
         }
         if (!others.isEmpty()) {
           edge.addElement(others);
+          beside.addElement(others);
         }
       }
-      default -> edge.addElement(element);
+      default -> {
+        edge.addElement(element);
+        beside.addElement(element);
+      }
     }
+  }
+
+  private void requireEdges(Node service) {
+    require(
+        service.hasURI(EDGES) || (service.isURI() && subjects.contains(service)),
+        "cannot take edges from SERVICE %.200s; only SERVICE <%s> may stand in it, around the edge pattern"
+            .formatted(service.isVariable() ? service : Nodes.term(service), EDGES));
+  }
+
+  /** The search's own variables, which are no part of an edge. */
+  private List<Var> ownVariables() {
+    return names
+        .bindings()
+        .free(
+            Stream.of(
+                    "sourceNode",
+                    "destinationNode",
+                    "pathIndex",
+                    "resultBindingIndex",
+                    "distanceBinding")
+                .map(settings::get)
+                .filter(node -> node != null && Var.isNamedVar(node))
+                .map(Var::alloc)
+                .filter(variable -> !isOfEdge(variable))
+                .toList());
+  }
+
+  private boolean isOfEdge(Var variable) {
+    return exported.contains(variable)
+        || Stream.of("startNode", "propertyBinding", "endNode")
+            .map(settings::get)
+            .anyMatch(variable::equals);
+  }
+
+  /** In the edge pattern, such a variable would be another one of the same name. */
+  private void requireNothingOuterBeside() {
+    Names used = Names.remote().binding(names.bindings());
+    new Patterns(used).translate(beside);
+    List<Var> own = ownVariables();
+    for (Var variable : used.named()) {
+      if (own.contains(variable)
+          || (!isOfEdge(variable) && names.surroundings().choose(variable, names.bindings()))) {
+        throw misplaced(variable);
+      }
+    }
+  }
+
+  /** Refuses a setting, and a condition on the search's own variables that no edge is tied to. */
+  private void requireOnlyEdges(Algebra pattern, Names inner, Var start, Var end) {
+    require(
+        pattern.parts().noneMatch(PathSearches::isSetting),
+        "has a setting inside its edge pattern; write it beside path:findPath");
+    List<Var> bound = Patterns.inScope(edge);
+    JoinGraph links = new JoinGraph(pattern);
+    int[] ends = {inner.slot(start), inner.slot(end)};
+    for (Var variable : ownVariables()) {
+      if (inner.named().contains(variable)) {
+        Operand.Variable own = new Operand.Variable(inner.slot(variable));
+        boolean isRequired = FilterSeeds.alwaysBinds(pattern, own) || !links.isScanned(own);
+        if (!bound.contains(variable) || (isRequired && links.areApart(own, ends))) {
+          throw misplaced(variable);
+        }
+      }
+    }
+  }
+
+  private static boolean isSetting(Algebra part) {
+    return part instanceof Algebra.Triple(_, Operand.Constant(Term predicate), _)
+        && predicate.text().startsWith(NAMESPACE);
+  }
+
+  private static HindsightException misplaced(Var variable) {
+    return refusal(
+        "takes all but its settings for the pattern of an edge, which cannot see %s; write what restricts it outside SERVICE path:search"
+            .formatted(variable));
   }
 
   private static @Nullable String nameOf(Node node) {
@@ -195,7 +289,7 @@ final class PathSearches {
     return node != null
         && (!node.isVariable()
             || names.bindings().has(node)
-            || names.surroundings().choose(Var.alloc(node)));
+            || names.surroundings().choose(Var.alloc(node), names.bindings()));
   }
 
   /** The variable of a setting, or else one that no query can name. */
@@ -244,6 +338,7 @@ final class PathSearches {
         bound.contains(start) && bound.contains(end),
         "needs an edge pattern that binds both " + start + " and " + end);
     Algebra pattern = new Patterns(inner).translate(edge);
+    requireOnlyEdges(pattern, inner, start, end);
     require(
         new Volatility().isDetermined(pattern),
         "needs edges that are the same each time: no SERVICE, RAND, SAMPLE, GROUP_CONCAT, or LIMIT without ORDER BY");

@@ -144,14 +144,6 @@ public final class Patterns {
     return join(joined);
   }
 
-  /** Whether it works on the solutions of all that its group has before it. */
-  static boolean wrapsEarlier(Element element) {
-    return element instanceof ElementOptional
-        || element instanceof ElementMinus
-        || element instanceof ElementBind
-        || element instanceof ElementLateral;
-  }
-
   private boolean isPathSearch(ElementService service) {
     return !names.isRemote() && service.getServiceNode().hasURI(PathSearches.SERVICE.text());
   }

@@ -6,11 +6,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.syntax.Element;
 import org.apache.jena.sparql.syntax.ElementData;
 import org.apache.jena.sparql.syntax.ElementGroup;
+import org.apache.jena.sparql.syntax.ElementNamedGraph;
 import org.apache.jena.sparql.syntax.ElementPathBlock;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +59,7 @@ final class Surroundings {
    * Whether the query chooses values for a variable here: by anything that is written earlier, or
    * later by VALUES or by triples that start from a constant.
    */
-  boolean choose(Var variable) {
+  boolean choose(Var variable, Bindings bindings) {
     for (Level level : levels) {
       if (level.query != null) {
         if (level.query.hasValues() && level.query.getValuesVariables().contains(variable)) {
@@ -69,27 +71,34 @@ final class Surroundings {
       } else if (level.elements.stream()
               .limit(level.at)
               .anyMatch(earlier -> Patterns.inScope(earlier).contains(variable))
-          || pinned(variable, level.elements.stream().skip(level.at + 1L).toList())) {
+          || pinned(variable, level.elements.stream().skip(level.at + 1L).toList(), bindings)) {
         return true;
       }
     }
     return false;
   }
 
-  /** Only what is joined before the next OPTIONAL, BIND or the like can run first. */
-  private static boolean pinned(Var variable, List<Element> later) {
-    Names names = Names.remote();
-    List<Algebra> triples = new ArrayList<>();
-    for (Element element : later) {
-      if (element instanceof ElementData data && data.getVars().contains(variable)) {
-        return true;
+  private static boolean pinned(Var variable, List<Element> later, Bindings bindings) {
+    Names names = Names.remote().binding(bindings);
+    List<Algebra> joined = new ArrayList<>();
+    for (Element element : later.stream().flatMap(Surroundings::required).toList()) {
+      if (element instanceof ElementData data) {
+        List<Integer> columns = names.slots(bindings.free(data.getVars()));
+        joined.add(new Algebra.Values(columns, List.of()));
       } else if (element instanceof ElementPathBlock) {
-        triples.add(new Patterns(names).translate(element));
-      } else if (Patterns.wrapsEarlier(element)) {
-        break;
+        joined.add(new Patterns(names).translate(element));
       }
     }
-    return !new JoinGraph(Patterns.join(triples))
+    return !new JoinGraph(new Algebra.Join(joined))
         .isScanned(new Operand.Variable(names.slot(variable)));
+  }
+
+  /** An element, or else those inside its braces. */
+  private static Stream<Element> required(Element element) {
+    return switch (element) {
+      case ElementGroup group -> group.getElements().stream().flatMap(Surroundings::required);
+      case ElementNamedGraph graph -> required(graph.getElement());
+      default -> Stream.of(element);
+    };
   }
 }

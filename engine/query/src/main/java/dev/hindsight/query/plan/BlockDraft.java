@@ -60,9 +60,10 @@ final class BlockDraft {
     append(operation, variables, needs, Slots.NONE, Slots.NONE);
   }
 
-  /** Whether an item so far binds the variable in every row. */
+  /** Whether an item so far binds the variable in every row, and does not itself wait for it. */
   boolean binds(Operand variable) {
-    return items.stream().anyMatch(item -> item.variables().certain().has(variable));
+    return items.stream()
+        .anyMatch(item -> item.variables().certain().minus(item.needs()).has(variable));
   }
 
   /** Adds what works on a left operand: a filter, OPTIONAL, MINUS or BIND. */

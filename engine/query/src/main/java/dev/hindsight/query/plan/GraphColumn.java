@@ -143,8 +143,10 @@ final class GraphColumn {
         binders.add(placed(input));
       }
     }
-    if (binders.isEmpty()) {
-      binders.add(everyGraph());
+    // A search may in turn wait for what a path binds.
+    boolean hasWaitingPath = others.stream().anyMatch(leaves::contains);
+    if (binders.stream().allMatch(it -> hasWaitingPath && !analysis.of(it).endpoints().isEmpty())) {
+      binders.addFirst(everyGraph());
     }
     binders.addAll(others);
     return new Algebra.Join(binders);

@@ -105,7 +105,8 @@ final class ItemPlans {
       case Operation.Values(var table, _) ->
           new Plan.External(Operators.table((Algebra.Table) table));
       case Operation.Subquery subquery ->
-          subqueries.joined(item, subquery, method, bound, demand, isInExists());
+          subqueries.joined(
+              item, subquery.within(bound.possible()), method, bound, demand, isInExists());
       case Operation.Service service -> subqueries.service(item, service, bound, demand);
       case Operation.GraphNames(int slot, Block probe, Block scan) -> {
         Plan exists =

@@ -28,6 +28,7 @@ final class Normalizer {
   private final Variables.Analysis analysis = new Variables.Analysis();
   private final Volatility volatility = new Volatility();
   private final DrawKeys drawKeys = new DrawKeys(volatility, analysis);
+  private final SearchInputs searchInputs = new SearchInputs(analysis);
 
   /** By their bodies, the GRAPHs that are planned more than once, as their copies share them. */
   private final IdentityHashMap<Algebra, Algebra> copiedGraphs = new IdentityHashMap<>();
@@ -173,13 +174,12 @@ final class Normalizer {
     Slots endpoints = analysis.of(waiting.get(at)).endpoints();
     return endpoints.isEmpty()
         || IntStream.range(0, waiting.size())
-            .noneMatch(
-                other -> other != at && offers(analysis.of(waiting.get(other))).meets(endpoints));
+            .noneMatch(other -> other != at && offers(waiting.get(other)).meets(endpoints));
   }
 
-  /** A path search gives no values to an end that it is itself given. */
-  private static Slots offers(Variables variables) {
-    return variables.possible().minus(variables.endpoints().and(variables.certain()));
+  /** A search gives no values to a variable that it is itself given. */
+  private Slots offers(Algebra input) {
+    return analysis.of(input).possible().minus(searchInputs.of(input));
   }
 
   /** A chain of left operands can be thousands long. */
@@ -422,7 +422,7 @@ final class Normalizer {
     return new Operation.Subquery(
         once.finish(),
         List.of(),
-        given(substituted, variables).with(slot),
+        given(substituted, input).with(slot),
         Slots.NONE,
         original(input, context));
   }
@@ -436,8 +436,11 @@ final class Normalizer {
   }
 
   /** What a subquery reads from outside. */
-  private static Slots given(Slots substituted, Variables variables) {
-    return substituted.plus(variables.endpoints().minus(variables.possible()));
+  private Slots given(Slots substituted, Algebra body) {
+    Variables variables = analysis.of(body);
+    return substituted
+        .plus(variables.endpoints().minus(variables.possible()))
+        .plus(searchInputs.of(body));
   }
 
   private Algebra anyTriple() {
@@ -515,7 +518,7 @@ final class Normalizer {
     Slots substituted = context.substituted().and(analysis.of(whole).mentioned());
     Slots apart = context.keepsSubqueries() && !modifiers.isEmpty() ? substituted : Slots.NONE;
     Block rows = block(drawKeys.afreshFor(apart, body), context.apart(substituted));
-    Slots given = given(substituted, analysis.of(whole));
+    Slots given = given(substituted, whole);
     Operation.Original original = original(whole, context);
     // Which rows a LIMIT keeps depends on all the others.
     boolean seedable =

@@ -102,6 +102,11 @@ sealed interface Operation
       return modifiers.stream().skip(depth + 1L).allMatch(Algebra.Project.class::isInstance);
     }
 
+    /** This subquery where nothing around it binds other variables than these. */
+    Subquery within(Slots outer) {
+      return outer.containsAll(substituted) ? this : given(substituted.and(outer));
+    }
+
     /** This subquery with these variables bound when its body starts. */
     Subquery given(Slots slots) {
       return new Subquery(body, modifiers, slots, Slots.NONE, original);

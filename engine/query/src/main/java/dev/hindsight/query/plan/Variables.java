@@ -57,10 +57,6 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
     return endpoints.isEmpty() ? certain : certain.minus(endpoints);
   }
 
-  static Variables needing(Slots slots) {
-    return new Variables(Slots.NONE, Slots.NONE, Slots.NONE, Slots.NONE, slots);
-  }
-
   Variables union(Variables other) {
     return new Variables(
         certain.and(other.certain),
@@ -154,8 +150,13 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
                   query.givenSource() ? search.source() : null,
                   query.givenDestination() ? search.destination() : null));
         }
-        case Algebra.ForEach(int slot, _, var input) ->
-            of(input).join(needing(Slots.NONE.with(slot)));
+        case Algebra.ForEach(int slot, _, var input) -> {
+          // A row with no words matches nothing, so each solution has them.
+          Slots words = Slots.NONE.with(slot);
+          Variables all = of(input).join(bound(words));
+          yield new Variables(
+              all.certain, all.possible, all.mentioned, all.nodes, all.endpoints.plus(words));
+        }
         case Algebra.Lateral(var left, _) -> of(left).join(added(algebra));
         case Algebra.Join(var inputs) -> {
           Variables all = NONE;

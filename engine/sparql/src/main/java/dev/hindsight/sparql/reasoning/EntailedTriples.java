@@ -66,7 +66,11 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
       }
     }
     branches.addAll(
-        direct(from, below.stream().filter(each -> !covered.contains(each)).toList(), to, withClasses));
+        direct(
+            from,
+            below.stream().filter(each -> !covered.contains(each)).toList(),
+            to,
+            withClasses));
     return branches;
   }
 
@@ -79,11 +83,14 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
         .toList();
   }
 
-  private List<Algebra> closure(Operand from, List<Role> steps, Operand to, boolean withClasses, int mostSeparate) {
+  private List<Algebra> closure(
+      Operand from, List<Role> steps, Operand to, boolean withClasses, int mostSeparate) {
     Operand.Variable start = symbols.variable();
     Operand.Variable end = symbols.variable();
     List<Algebra> branches =
-        bundles(steps, withClasses, mostSeparate).stream().flatMap(bundle -> step(start, bundle, end, withClasses).stream()).toList();
+        bundles(steps, withClasses, mostSeparate).stream()
+            .flatMap(bundle -> step(start, bundle, end, withClasses).stream())
+            .toList();
     if (branches.isEmpty()) {
       return branches;
     }
@@ -111,7 +118,8 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
           roles.stream()
               .filter(it -> it.inverted() == inverted && !(withClasses && hasEntailedClasses(it)))
               .toList();
-      if (own.size() > 1 && stored.multiplies(own.stream().map(Role::property).toList(), mostSeparate)) {
+      if (own.size() > 1
+          && stored.multiplies(own.stream().map(Role::property).toList(), mostSeparate)) {
         bundles.add(own);
         shared.addAll(own);
       }
@@ -262,7 +270,8 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
     branches.addAll(withValuesOfRoles(from, to, predicate, properties));
     for (Role role : List.of(schema.type(), schema.type().inverse())) {
       if (hasEntailedClasses(role) && !propertiesAbove(role).isEmpty()) {
-        branches.addAll(withEach(direct(from, List.of(role), to, true), predicate, propertiesAbove(role)));
+        branches.addAll(
+            withEach(direct(from, List.of(role), to, true), predicate, propertiesAbove(role)));
       }
     }
     for (Term property : schema.transitive()) {

@@ -1,9 +1,8 @@
 package dev.hindsight.sparql.reasoning;
 
-import dev.hindsight.text.Search;
-import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Canonical;
+import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
 import dev.hindsight.core.Decoder;
@@ -17,6 +16,7 @@ import dev.hindsight.sparql.ParsedQuery.Place;
 import dev.hindsight.sparql.ParsedQuery.TemplateTriple;
 import dev.hindsight.sparql.Queries;
 import dev.hindsight.sparql.QueryText;
+import dev.hindsight.text.Search;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,7 +72,9 @@ public record Entailment(boolean reasoning, List<Term> sameAs) {
     return withTemplateBound(merging ? Queries.parseForMerging(text) : parsed, merging);
   }
 
-  /** Whether a filter's list of constants may have become rows to look up, or a search's branches. */
+  /**
+   * Whether a filter's list of constants may have become rows to look up, or a search's branches.
+   */
   private static boolean mayListConstants(ParsedQuery parsed) {
     return parsed
         .shape()
@@ -82,13 +84,15 @@ public record Entailment(boolean reasoning, List<Term> sameAs) {
             part ->
                 part instanceof Algebra.Table
                     || part instanceof Algebra.PathSearch
-                    || (part instanceof Algebra.Union && part.parts().anyMatch(Entailment::searches))
+                    || (part instanceof Algebra.Union
+                        && part.parts().anyMatch(Entailment::searches))
                     || (part instanceof Algebra.Values values && values.rows().size() > 1));
   }
 
   private static boolean searches(Algebra part) {
     return part.expressions().stream()
-        .anyMatch(it -> it instanceof Expression.Call call && call.function().equals(Search.MATCHES));
+        .anyMatch(
+            it -> it instanceof Expression.Call call && call.function().equals(Search.MATCHES));
   }
 
   /** Has the shape bind a template's IRIs, so that they are merged as all its constants are. */

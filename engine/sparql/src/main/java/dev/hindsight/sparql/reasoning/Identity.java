@@ -19,7 +19,8 @@ public final class Identity {
   public static final Identity NONE = new Identity(Map.of());
 
   /** Finds the links. */
-  public static final Canonical QUERY = TripleQueries.of(List.of(Vocabulary.SAME_AS), List.of(), List.of());
+  public static final Canonical QUERY =
+      TripleQueries.of(List.of(Vocabulary.SAME_AS), List.of(), List.of());
 
   private static final Comparator<Term> ORDER =
       Comparator.comparing((Term term) -> term.kind() != TermKind.IRI)

@@ -90,7 +90,8 @@ public final class Schema {
   public Canonical query(Predicate<Term> wanted) {
     return TripleQueries.of(
         Stream.concat(
-                Stream.of(SUBCLASS, SUBPROPERTY, INVERSE, DOMAIN, RANGE), UNUSED_PREDICATES.stream())
+                Stream.of(SUBCLASS, SUBPROPERTY, INVERSE, DOMAIN, RANGE),
+                UNUSED_PREDICATES.stream())
             .flatMap(this::spellingsBelow)
             .map(Role::property)
             .distinct()

@@ -1,8 +1,5 @@
 package dev.hindsight.sparql.reasoning;
 
-import java.util.function.Function;
-import dev.hindsight.core.Term;
-import dev.hindsight.sparql.reasoning.UnmergedNames.Use;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -10,9 +7,12 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Volatility;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Term;
+import dev.hindsight.sparql.reasoning.UnmergedNames.Use;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,8 @@ final class ShapeRewriter {
   Algebra rewrite(Algebra algebra, Context around) {
     Context context = around.below(algebra);
     return switch (algebra) {
-      case Algebra.Triple _, Algebra.Closure _ -> join(List.of(algebra), new ArrayList<>(), context);
+      case Algebra.Triple _, Algebra.Closure _ ->
+          join(List.of(algebra), new ArrayList<>(), context);
       case Algebra.Join(var inputs) -> join(inputs, new ArrayList<>(), context);
       case Algebra.Union(var inputs) ->
           Algebras.union(inputs.stream().map(input -> rewrite(input, context)).toList());
@@ -100,7 +101,8 @@ final class ShapeRewriter {
         Solutions rows = new Solutions(rewrite(input, context), context);
         List<Algebra.SortKey> own =
             keys.stream()
-                .map(key -> new Algebra.SortKey(rows.value(key.value(), Use.OTHER), key.direction()))
+                .map(
+                    key -> new Algebra.SortKey(rows.value(key.value(), Use.OTHER), key.direction()))
                 .toList();
         yield new Algebra.Order(rows.pattern, own);
       }
@@ -132,7 +134,13 @@ final class ShapeRewriter {
         distinctly == null || rows.pattern.equals(group.input()) ? group.aggregates() : distinctly;
     List<Aggregate> own =
         aggregates.stream()
-            .map(it -> it.with(it.slot(), it.arguments().stream().map(value -> rows.value(value, names.useOf(it.slot()))).toList()))
+            .map(
+                it ->
+                    it.with(
+                        it.slot(),
+                        it.arguments().stream()
+                            .map(value -> rows.value(value, names.useOf(it.slot())))
+                            .toList()))
             .toList();
     return new Algebra.Group(rows.pattern, group.keys(), own);
   }
@@ -183,7 +191,8 @@ final class ShapeRewriter {
                     subject,
                     object,
                     conditions,
-                    (from, to, tests) -> triple(new Algebra.Triple(from, predicate, to), tests, context));
+                    (from, to, tests) ->
+                        triple(new Algebra.Triple(from, predicate, to), tests, context));
             case Algebra.Closure it ->
                 aboutGraphs(
                     it.subject(),
@@ -192,7 +201,13 @@ final class ShapeRewriter {
                     (from, to, _) ->
                         path(
                             new Algebra.Closure(
-                                from, to, it.step(), it.from(), it.to(), it.reflexive(), it.transitive()),
+                                from,
+                                to,
+                                it.step(),
+                                it.from(),
+                                it.to(),
+                                it.reflexive(),
+                                it.transitive()),
                             inputs,
                             context));
             default -> rewrite(input, context);
@@ -210,7 +225,8 @@ final class ShapeRewriter {
    * What the data says of a graph is said of the least of its group. So an end that the query gives
    * another name of that group matches there too, as it would if the name were written in.
    */
-  private Algebra aboutGraphs(Operand from, Operand to, List<Expression> conditions, Between pattern) {
+  private Algebra aboutGraphs(
+      Operand from, Operand to, List<Expression> conditions, Between pattern) {
     if (constants.aliasesNamedFor(from).isEmpty() && constants.aliasesNamedFor(to).isEmpty()) {
       return pattern.ends(from, to, conditions);
     }
@@ -244,7 +260,11 @@ final class ShapeRewriter {
     }
     List<Expression> own =
         conditions.stream()
-            .filter(it -> it.isDeterministic() && !it.hasExists() && !constants.computesAlias(it, Use.OTHER))
+            .filter(
+                it ->
+                    it.isDeterministic()
+                        && !it.hasExists()
+                        && !constants.computesAlias(it, Use.OTHER))
             .filter(it -> it.slots().findAny().isPresent())
             .filter(it -> it.slots().allMatch(slot -> mentions(triple, slot)))
             .toList();

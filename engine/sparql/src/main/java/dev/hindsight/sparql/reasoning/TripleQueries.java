@@ -1,12 +1,12 @@
 package dev.hindsight.sparql.reasoning;
 
-import java.util.function.Function;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /** Makes the queries that read schemas and links. A row is a subject, a predicate and an object. */
 final class TripleQueries {
@@ -39,7 +39,8 @@ final class TripleQueries {
                   predicate.slot(),
                   type);
       if ((long) typing.size() * classes.size() > MOST_TYPE_PATTERNS) {
-        branches.add(Algebras.join(List.of(members.apply(ofClass), symbols.oneOf(ofClass, classes))));
+        branches.add(
+            Algebras.join(List.of(members.apply(ofClass), symbols.oneOf(ofClass, classes))));
         continue;
       }
       for (Term each : classes) {

@@ -127,7 +127,8 @@ final class UnmergedNames {
         sources.add(DATATYPE);
       } else if (value instanceof Expression.Call(String function, var arguments)
           && CARRIERS.contains(function)) {
-        sources.addAll(sourcesOf(arguments.subList(function.equals("if") ? 1 : 0, arguments.size())));
+        sources.addAll(
+            sourcesOf(arguments.subList(function.equals("if") ? 1 : 0, arguments.size())));
       }
     }
     return sources;

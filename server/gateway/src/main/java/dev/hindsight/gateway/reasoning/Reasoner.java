@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.reasoning;
 
-import java.util.Arrays;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.hindsight.algebra.Canonical;
@@ -18,6 +17,7 @@ import dev.hindsight.sparql.reasoning.Identity;
 import dev.hindsight.sparql.reasoning.Schema;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
@@ -178,7 +178,8 @@ public final class Reasoner implements MemoryAccount.Cache {
           Fiber.offload(
               axioms.triples().size(), () -> Schema.of(axioms.triples(), identity, sources));
       Canonical next = schema.query(data::mayHave);
-      if (next.shape().equals(wanted.shape()) && Arrays.equals(next.parameters(), wanted.parameters())) {
+      if (next.shape().equals(wanted.shape())
+          && Arrays.equals(next.parameters(), wanted.parameters())) {
         return new Read(schema, schema.query(_ -> true), axioms.bytes(), mayKeep);
       }
       axioms.reset();

@@ -1,8 +1,8 @@
 package dev.hindsight.gateway.reasoning;
 
-import dev.hindsight.core.Term;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Term;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.reasoning.Entailment;
 import dev.hindsight.sparql.reasoning.Identity;

@@ -86,6 +86,14 @@ class PathSearchTest extends OnSmallCluster {
         "{ ?to :name ?name OPTIONAL { %s } }     | 0 1",
         "{ ?to :name ?name { %s FILTER(?e != ?to) } } | 0 1",
         "{ %s ?to :name 'Dee' }                  | 0 1",
+        "{ %s { VALUES ?to { :d } } }            | 0 1",
+        "{ %s OPTIONAL { ?e :name ?n } VALUES ?to { :d } } | 0 1",
+        "{ %s BIND(1 AS ?one) GRAPH ?g { ?to :name 'Dee' } } | 0 1",
+        "{ %s VALUES ?n { 'Dee' } ?to :name ?n } | 0 1",
+        "{ ?to :name ?n { SELECT DISTINCT ?to ?i { %s } } } | 0 1",
+        "{ ?to :name ?n { SELECT ?to ?i { %s } GROUP BY ?to ?i } } | 0 1",
+        "{ ?to :name ?n { SELECT ?to ?i { %s } LIMIT 100 } } | 0 1",
+        "{ ?to :name ?n { %s BIND(RAND() AS ?r) } } | 0 1",
         "{ %s ?to :name ?name }                  | 2 3"
       })
   void anEndIsGivenByWhatChoosesIt(String where, String numbers) {
@@ -93,6 +101,55 @@ class PathSearchTest extends OnSmallCluster {
         search("shortestPath", "path:sourceNode :a ; path:destinationNode ?to ; " + EDGES);
     assertEquals(
         List.of(numbers.split(" ")), rows("SELECT DISTINCT ?i " + where.formatted(search)));
+  }
+
+  @Test
+  void aParameterGivesAnEndAsItsTermWould() {
+    String search =
+        search("shortestPath", "path:sourceNode ?from ; path:destinationNode ?to ; " + EDGES);
+    assertEquals(
+        List.of("0", "1"),
+        rows(
+            "SELECT DISTINCT ?i { %s ?from :q $c . ?to :name $name }".formatted(search),
+            "&$c=%3Curn:c%3E&$name=%22Dee%22"));
+  }
+
+  /** Each is asked of the stores, and then often enough for other plans to be tried. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "?x ?n { ?x :q :c { SELECT ?x (COUNT(*) AS ?n) { PATHS } GROUP BY ?x } } | a,3",
+        "?to { ?x :q :c { SELECT DISTINCT ?x ?to { PATHS } } } | b c d",
+        "?x ?to { VALUES ?x { :a :c } { SELECT * { PATHS } ORDER BY ?to LIMIT 1 } } | a,b c,d",
+        "?w ?n { WORDS { SELECT ?w (COUNT(*) AS ?n) { FIND } GROUP BY ?w } } | dee,1",
+        "?s { WORDS { SELECT DISTINCT ?w ?s { FIND } } } | d",
+        "?s { { SELECT DISTINCT ?w ?s { { FIND } UNION { ?s :q ?w } } } WORDS } | d",
+        "?s ?n { WORDS { FIND BIND(STRLEN(?w) AS ?n) } } | d,3",
+        "?s { WORDS { FIND FILTER(STRLEN(?w) = 3) } } | d",
+        "?s { WORDS { FIND BIND(UUID() AS ?u) } } | d",
+        "?s { :d :name ?w . (?s ?score ?w) text:query (:name ?w) } | d",
+        "?w { WORDS { SELECT ?w { VALUES ?t { 'dee' 'dee dum' } BIND(STR(?t) AS ?w) FIND } ORDER BY DESC(?w) LIMIT 1 } } |",
+        "?g ?s { GRAPH ?g { WORDS FIND ?s :p* :d } } | store:b,d",
+        "?g ?to { GRAPH ?g { ?x :p* :d PATHS } } | store:b,d store:b,d",
+        "?g ?to { GRAPH ?g { ?x :p* :d { PATHS } UNION { PATHS FILTER(false) } } } | store:b,d store:b,d",
+        "?s { ?s :name [] FILTER EXISTS { GRAPH ?g { WORDS FIND ?s :p* :d } } } | d",
+      })
+  void aSearchGetsItsValuesWhereverItStands(String query, String expected) {
+    String text =
+        "SELECT "
+            + query
+                .replace(
+                    "PATHS",
+                    search(
+                        "distance",
+                        "path:sourceNode ?x ; path:destinationNode ?to ; path:startNode ?a ; path:endNode ?b . ?a :p|:q ?b"))
+                .replace("WORDS", "VALUES ?w { 'dee' 'none' }")
+                .replace("FIND", "?s text:query (:name ?w) .");
+    for (String options : List.of("&copies=off", "&planner=baseline", "", "", "")) {
+      assertEquals(
+          expected == null ? "" : expected, String.join(" ", rows(text, options + "&cache=off")));
+    }
   }
 
   @Test
@@ -236,6 +293,14 @@ class PathSearchTest extends OnSmallCluster {
         "allPaths | path:sourceNode :a . ?s :p ?e | needs path:startNode and path:endNode",
         "allPaths | path:sourceNode :a ; EDGES . ?s :p ?o | binds both ?s and ?e",
         "allPaths | path:sourceNode :a ; EDGES ; path:exportBinding ?x . ?s :p ?e | exports ?x",
+        "allPaths | path:sourceNode :a ; EDGES . SERVICE <http://other.invalid/> { ?s :p ?e } | SERVICE <http://other.invalid/>",
+        "allPaths | path:sourceNode :a ; EDGES . ?s :p ?e SERVICE SILENT ?x { ?s :q ?e } | SERVICE ?x",
+        "allPaths | path:sourceNode :a ; path:destinationNode ?to . ?to a :Disease | cannot see ?to",
+        "allPaths | path:sourceNode :a ; EDGES . ?s :p ?e FILTER(?i = 0) | cannot see ?i",
+        "allPaths | path:sourceNode ?x ; path:destinationNode :d ; EDGES . VALUES ?x { :a } ?s :p ?e | cannot see ?x",
+        "allPaths | path:sourceNode ?x ; path:destinationNode :d ; EDGES . SERVICE <urn:path> { VALUES ?x { :a } ?s :p ?e } | cannot see ?x",
+        "allPaths | path:sourceNode :a ; EDGES . SERVICE <urn:path> { ?s :p ?e FILTER(?k < 2) } | cannot see ?k",
+        "allPaths | path:sourceNode :a ; EDGES . ?s :p ?e { <urn:path> path:maxPathLength 1 } | a setting inside",
         "allPaths | path:sourceNode :a ; EDGES . ?s :p ?e FILTER(RAND() < 0.5) | the same each time"
       })
   void aMalformedSearchIsRefusedWithItsReason(String kind, String settings, String reason) {
@@ -332,5 +397,7 @@ class PathSearchTest extends OnSmallCluster {
             SELECT ?s { VALUES ?typed { '(Dee-Dum:' }
               BIND(REPLACE(?typed, "([^\\\\w\\\\s])", "\\\\\\\\$1") AS ?w) ?s text:query (:name ?w 1) }"""));
     assertRefused("SELECT * { " + search + " }", "a variable that another pattern binds");
+    assertRefused(
+        "SELECT DISTINCT ?w ?s { " + search + " }", "a variable that another pattern binds");
   }
 }

@@ -1,8 +1,5 @@
 package dev.hindsight.conformance.http;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.hindsight.conformance.http.SmallCluster.await;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -20,6 +17,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What surrounds reasoning and identity. {@link ReasoningDifferentialTest} checks their answers.
@@ -278,7 +278,11 @@ class ReasoningTest extends OnSmallCluster {
     assertEquals(List.of("arm", "body"), rows(client.get(query)));
     client.update("CLEAR GRAPH <urn:store:b>").ok();
     insert("b", axioms.replace("KIND", "SymmetricProperty"));
-    assertEquals(List.of("hand"), rows(client.get(target("SELECT ?o { ?o :in :arm . :arm :in ?o FILTER(?o != :body) }", BOTH))));
+    assertEquals(
+        List.of("hand"),
+        rows(
+            client.get(
+                target("SELECT ?o { ?o :in :arm . :arm :in ?o FILTER(?o != :body) }", BOTH))));
     client.update("CLEAR GRAPH <urn:store:b>").ok();
     insert("b", axioms.replace("KIND", "FunctionalProperty"));
     assertEquals("1", client.get(query).ok().header(UNUSED));
@@ -305,13 +309,17 @@ class ReasoningTest extends OnSmallCluster {
   void aLinkedGraphIsTakenAsItIsNamed(String where, String parameters) {
     insert("a", ":drug :dose 5");
     insert("b", ":drug :dose 50 . <urn:store:b> owl:sameAs <urn:store:a> ; :from :trial");
-    String many = IntStream.range(0, 3000).mapToObj(at -> ":g" + at).collect(Collectors.joining(" "));
+    String many =
+        IntStream.range(0, 3000).mapToObj(at -> ":g" + at).collect(Collectors.joining(" "));
     String query =
         PREFIXES
             + "PREFIX store: <urn:store:> SELECT ?g ?dose { %s }"
-                .formatted(where.replace("DOSE", "GRAPH ?g { :drug :dose ?dose }").replace("MANY", many));
+                .formatted(
+                    where.replace("DOSE", "GRAPH ?g { :drug :dose ?dose }").replace("MANY", many));
     String target = "/sparql?format=csv&" + BOTH + (parameters == null ? "" : parameters);
-    assertEquals(List.of("store:b,50"), rows(client.send("POST", target, "application/sparql-query", query)));
+    assertEquals(
+        List.of("store:b,50"),
+        rows(client.send("POST", target, "application/sparql-query", query)));
   }
 
   @ParameterizedTest
@@ -330,7 +338,9 @@ class ReasoningTest extends OnSmallCluster {
     insert("a", ":aspirin :dose '300'^^:mg . :heparin :dose 3 . :mg rdfs:label 'milligram'");
     insert("b", ":mg owl:sameAs :aMilligram");
     for (String parameters : List.of("", BOTH)) {
-      assertEquals(List.of("aspirin"), rows(client.get(target("SELECT ?d { ?d :dose ?o " + test + " }", parameters))));
+      assertEquals(
+          List.of("aspirin"),
+          rows(client.get(target("SELECT ?d { ?d :dose ?o " + test + " }", parameters))));
     }
   }
 
@@ -355,14 +365,20 @@ class ReasoningTest extends OnSmallCluster {
     if (!query.contains("|Y")) {
       assertEquals(
           expected,
-          lines(query.replace("X", "$x").replace("Y", "$y"), "&$x=%3Curn:title%3E&$y=%3Curn:name%3E"));
+          lines(
+              query.replace("X", "$x").replace("Y", "$y"),
+              "&$x=%3Curn:title%3E&$y=%3Curn:name%3E"));
     }
   }
 
   private List<String> lines(String query, String parameters) {
     return client
         .with("Accept", "text/csv, application/n-triples")
-        .send("POST", "/sparql?sameAs=urn:store:b" + parameters, "application/sparql-query", PREFIXES + query)
+        .send(
+            "POST",
+            "/sparql?sameAs=urn:store:b" + parameters,
+            "application/sparql-query",
+            PREFIXES + query)
         .ok()
         .body()
         .lines()
@@ -377,7 +393,12 @@ class ReasoningTest extends OnSmallCluster {
     for (int at = 0; at < 255; at++) {
       triples.append(
           ":r%1$d rdfs:subPropertyOf :r%2$d ; owl:inverseOf :i%1$d ; a %3$s . :t%4$d :r%1$d :t%5$d . "
-              .formatted(at, (at - 1) / 2, at % 3 == 0 ? "owl:TransitiveProperty" : ":Plain", 2 * at, 2 * at + 1));
+              .formatted(
+                  at,
+                  (at - 1) / 2,
+                  at % 3 == 0 ? "owl:TransitiveProperty" : ":Plain",
+                  2 * at,
+                  2 * at + 1));
     }
     insert("b", triples.toString());
     for (String where :
