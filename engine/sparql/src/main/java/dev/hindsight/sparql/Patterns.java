@@ -258,7 +258,7 @@ public final class Patterns {
     Names own = Names.remote().binding(names.bindings());
     boolean joinable =
         isJoinable(new Patterns(own).translate(service.getElement()))
-            && !ServiceBody.ofWhole(service.getElement()).limitsASearch();
+            && !ServiceBody.ofWhole(service.getElement()).isSteeredByValues();
     WrittenService written = (WrittenService) service;
     return new Algebra.Service(
         names.operand(service.getServiceNode()),

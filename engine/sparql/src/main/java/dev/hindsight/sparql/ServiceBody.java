@@ -5,12 +5,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.apache.jena.datatypes.xsd.XSDDatatype;
 import org.apache.jena.graph.Node;
 import org.apache.jena.query.Query;
 import org.apache.jena.sparql.core.TriplePath;
 import org.apache.jena.sparql.core.Var;
 import org.apache.jena.sparql.core.VarExprList;
+import org.apache.jena.sparql.expr.NodeValue;
 import org.apache.jena.sparql.path.P_Alt;
 import org.apache.jena.sparql.path.P_Link;
 import org.apache.jena.sparql.path.P_Path2;
@@ -49,7 +49,7 @@ public final class ServiceBody {
   private final Map<String, LookUp> lookUps = new HashMap<>();
   private final Set<String> mustBeNodes = new HashSet<>();
   private final Set<String> pathConstants = new HashSet<>();
-  private boolean limitsASearch;
+  private boolean isSteered;
 
   private ServiceBody() {}
 
@@ -78,17 +78,30 @@ public final class ServiceBody {
           public void visit(ElementPathBlock block) {
             body.addArguments(block);
           }
+
+          @Override
+          public void visit(ElementSubQuery inner) {
+            body.isSteered |= ofWhole(inner.getQuery().getQueryPattern()).isSteered;
+          }
+
+          @Override
+          public void visit(ElementService inner) {
+            body.isSteered |= inner.getServiceNode().hasURI(PathSearches.SERVICE.text());
+          }
         });
-    if (body.limitsASearch) {
-      // An endpoint might look for the best matches among the keys alone.
+    if (body.isSteered) {
       body.bound.clear();
       body.lookUps.clear();
     }
     return body;
   }
 
-  boolean limitsASearch() {
-    return limitsASearch;
+  /**
+   * Whether values that are bound early would change its solutions. An endpoint might look for a
+   * search's best matches among them alone, or number the paths to each of them anew.
+   */
+  boolean isSteeredByValues() {
+    return isSteered;
   }
 
   /** Whether an extension reads the variable, so that the body has no answer without its value. */
@@ -143,10 +156,7 @@ public final class ServiceBody {
           && (inList || isExtension(subject) || isExtension(triple.getPredicate()))) {
         arguments.add(object.getName());
       }
-      limitsASearch |=
-          inList
-              && object.isLiteral()
-              && XSDDatatype.XSDinteger.equals(object.getLiteralDatatype());
+      isSteered |= inList && object.isLiteral() && NodeValue.makeNode(object).isNumber();
     }
   }
 

@@ -8,6 +8,7 @@ final class RemoteChoices {
   private static final Pattern CHOOSES =
       Pattern.compile(
           "(?i) (RAND|UUID|STRUUID|LIMIT|OFFSET|SAMPLE|GROUP_CONCAT) "
+              + "|/path#search> " // Which path gets which number is the endpoint's choice.
               + "|[#:](rand|rnd|uuid|struuid)> \\(\\)? ");
 
   private static final Pattern CLOCK =

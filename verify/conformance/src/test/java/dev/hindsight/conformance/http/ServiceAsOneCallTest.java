@@ -719,6 +719,30 @@ class ServiceAsOneCallTest extends OnSmallCluster {
     assertEquals(2, rows("SELECT ?s { " + words + searchAmongLabels("", "") + " }").size());
   }
 
+  /** An endpoint would search once for each value, and so give other rows than one call does. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ?s { ?s text:query ('a' 2) }",
+        "{ SELECT DISTINCT ?s { { SELECT ?s { ?s text:query (:label 'a' 2) } } } }",
+        "?s text:query ('a' '2'^^xsd:int)",
+        "SERVICE path:search { :x path:sourceNode :a; path:destinationNode ?s; path:pathIndex ?i }",
+        "?s :p ?o { SELECT ?s { SERVICE path:search { :x path:destinationNode ?s } } }"
+      })
+  void noValueIsBoundBeforeASearchThatItWouldSteer(String body) {
+    List<String> asked = new CopyOnWriteArrayList<>();
+    answers =
+        text -> {
+          asked.add(text);
+          return "{\"head\":{\"vars\":[]},\"results\":{\"bindings\":[]}}".getBytes(UTF_8);
+        };
+    rows(
+        "PREFIX text: <http://jena.apache.org/text#> PREFIX path: <http://www.ontotext.com/path#>"
+            + " SELECT ?s { VALUES ?s { :a :b } SERVICE <E> { %s } }".formatted(body));
+    assertFalse(asked.isEmpty());
+    assertEquals(List.of(), asked.stream().filter(text -> text.contains("VALUES")).toList());
+  }
+
   @Test
   void wordsThatCannotBeSentAreRefused() {
     String words = "BIND(CONCAT('C:\\\\', 'users') AS ?words) ";
