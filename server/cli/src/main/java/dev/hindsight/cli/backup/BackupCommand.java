@@ -94,7 +94,11 @@ public final class BackupCommand implements Callable<Integer> {
         System.out.printf("Added the changes: %s has %s.%n", folder, folder.newest().span());
       }
       if (retention != null) {
-        saver.trim(retention);
+        try {
+          saver.trim(retention);
+        } catch (SyntheticBase.ClockIsBehind behind) {
+          Retention.warnOf(behind);
+        }
       }
     }
     return 0;

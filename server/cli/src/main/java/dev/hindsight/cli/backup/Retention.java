@@ -108,8 +108,12 @@ final class Retention implements AutoCloseable {
     }
   }
 
-  private void pauseAfter(Throwable failure) {
+  static void warnOf(Throwable failure) {
     System.err.println("The backup keeps more than --keep for now: " + Usage.describe(failure));
+  }
+
+  private void pauseAfter(Throwable failure) {
+    warnOf(failure);
     long pauseMillis = Math.min(windowMillis, LONGEST_PAUSE_AFTER_FAILURE.toMillis());
     notBeforeNanos = Time.nanos() + Duration.ofMillis(pauseMillis).toNanos();
   }

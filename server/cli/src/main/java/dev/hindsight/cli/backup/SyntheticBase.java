@@ -1,7 +1,8 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
-import dev.hindsight.node.config.Usage;
+import dev.hindsight.core.HindsightException;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.nio.channels.Channels;
@@ -20,6 +21,15 @@ import org.apache.commons.io.input.BoundedInputStream;
  * @param merged the new chain, which is not yet part of the backup
  */
 record SyntheticBase(Chain from, Head at, Chain merged) {
+  /** A base cannot be dated just now. The backup itself is sound. */
+  static final class ClockIsBehind extends HindsightException {
+    ClockIsBehind(Instant lastWrite) {
+      super(
+          ErrorCode.NOT_READY,
+          "this machine's clock is behind the cluster's, whose last write is dated " + lastWrite);
+    }
+  }
+
   /**
    * Writes what a restore of a head's version would load.
    *
@@ -29,10 +39,9 @@ record SyntheticBase(Chain from, Head at, Chain merged) {
     Path data = Folders.create(place).resolve(Backup.DATA);
     try (SavedVersion saved = new SavedVersion(from, at.through(), Instant.MAX)) {
       // A restore to any time since the base's date would get that write.
-      Usage.require(
-          saved.writtenMillis() <= savedMillis + TimeCut.DELAY.toMillis(),
-          "no base is merged, since this machine's clock is behind the cluster's: the last write is dated "
-              + Instant.ofEpochMilli(saved.writtenMillis()));
+      if (saved.writtenMillis() > savedMillis + TimeCut.DELAY.toMillis()) {
+        throw new ClockIsBehind(Instant.ofEpochMilli(saved.writtenMillis()));
+      }
       try (BufferedWriter out =
           Gzip.writer(Channels.newOutputStream(BackupFolder.openPrivate(data)))) {
         saved.quads(quad -> out.append(quad).append('\n'));
