@@ -12,6 +12,9 @@ import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constan
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.VALUES;
 import static org.apache.jena.sparql.lang.sparql_11.javacc.SPARQLParser11Constants.VAR2;
 
+import dev.hindsight.core.Budget;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -38,6 +41,9 @@ import org.apache.jena.sparql.lang.sparql_11.javacc.Token;
  */
 public final class ParameterizedQuery {
   private static final Pattern LINE_BREAK = Pattern.compile("\r\n|\r|\n");
+
+  /** That of any query's text. */
+  private static final int MOST_FILLED_CHARACTERS = 32 << 20;
 
   /** What a mention of a parameter stands for. */
   public enum Place {
@@ -136,7 +142,7 @@ public final class ParameterizedQuery {
    * @param values at least those of each parameter. Only {@link Place#ROWS} and {@link
    *     Place#MEMBERS} take other than one term, and {@link Place#COUNT} takes a natural number
    */
-  public QueryText fill(Map<String, List<Term>> values, String base) {
+  public QueryText fill(Map<String, List<Term>> values, String base, Budget budget) {
     Map<String, Term> bindings = new HashMap<>();
     values.forEach(
         (name, terms) -> {
@@ -148,23 +154,37 @@ public final class ParameterizedQuery {
     if (rewritten.isEmpty()) {
       return new QueryText(text, base, bindings);
     }
-    StringBuilder filled = new StringBuilder(2 * text.length());
+    Map<List<Object>, String> written = new HashMap<>();
+    List<String> pieces = new ArrayList<>();
     int copied = 0;
     for (Mention mention : rewritten) {
-      filled.append(text, copied, mention.start).append(' ');
-      write(mention, requireNonNull(values.get(mention.name)), filled, bindings);
-      filled.append(' ');
+      pieces.add(text.substring(copied, mention.start));
+      pieces.add(
+          written.computeIfAbsent(
+              List.of(mention.name, mention.place),
+              _ -> write(mention, requireNonNull(values.get(mention.name)), bindings, budget)));
       copied = mention.end;
     }
-    return new QueryText(filled.append(text, copied, text.length()).toString(), base, bindings);
+    pieces.add(text.substring(copied));
+    long characters = pieces.stream().mapToLong(piece -> 1 + piece.length()).sum();
+    if (characters > MOST_FILLED_CHARACTERS) {
+      throw new HindsightException(
+          ErrorCode.REQUEST_TOO_LARGE,
+          "with its lists written out at each mention, the query is over the limit of 32 MiB");
+    }
+    budget.charge(Character.BYTES * characters);
+    return new QueryText(String.join(" ", pieces), base, bindings);
   }
 
-  private void write(
-      Mention mention, List<Term> terms, StringBuilder out, Map<String, Term> bindings) {
+  /** What stands for a mention. It adds the bindings of its placeholders. */
+  private String write(
+      Mention mention, List<Term> terms, Map<String, Term> bindings, Budget budget) {
     if (mention.place == Place.COUNT) {
-      out.append(Long.parseLong(terms.getFirst().text()));
-      return;
+      return Long.toString(Long.parseLong(terms.getFirst().text()));
     }
+    // A name is in each placeholder's key, and in the text as that grows.
+    budget.charge(8L * mention.name.length() * terms.size());
+    StringBuilder out = new StringBuilder();
     for (int at = 0; at < terms.size(); at++) {
       String key;
       if (mention.place == Place.MEMBERS) {
@@ -176,5 +196,6 @@ public final class ParameterizedQuery {
       }
       bindings.put(key, terms.get(at));
     }
+    return out.toString();
   }
 }

@@ -85,6 +85,15 @@ class CommandLineTest {
   }
 
   @Test
+  void aSchemaGraphThatTheClusterLacksIsRefusedByName() {
+    String folder = cluster.local().folder().toString();
+    Shell.failsWith(
+        "urn:store:drgus", "cluster", "set", "--dir", folder, "--schema", "urn:store:drgus");
+    cluster.command("set", "--schema", "urn:store:drugs");
+    cluster.command("set", "--schema", "");
+  }
+
+  @Test
   void ofTwoChangesToOnePolicyTheSecondIsRefused() {
     try (AdminClient operator = cluster.local().connect()) {
       Catalog read = operator.ledger().snapshot().join();

@@ -9,12 +9,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /**
  * For a triple pattern, the branches of a union that matches each entailed triple at least once.
@@ -38,6 +35,9 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
   /** Where aliases give each of a pattern's roles up to four branches, more share theirs. */
   private static final int MOST_SEPARATE_MERGED = 16;
 
+  /** In its own list, and in that of a table's cells. */
+  private static final int BYTES_PER_MEMBER = 16;
+
   List<Algebra> of(Operand subject, Operand predicate, Operand object) {
     return predicate instanceof Operand.Variable any
         ? withAnyProperty(subject, any, object)
@@ -57,6 +57,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
 
   /** Without {@code withClasses}, {@code rdf:type} counts as any other property. */
   private List<Algebra> edges(Operand from, Role role, Operand to, boolean withClasses) {
+    symbols.budget().checkTime();
     List<Role> below = schema.roles().below(role);
     Set<Role> covered = new HashSet<>();
     List<Algebra> branches = new ArrayList<>();
@@ -78,7 +79,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
   private List<List<Role>> stepsOfTransitive(List<Role> roles) {
     return roles.stream()
         .filter(role -> schema.transitive().contains(role.property()))
-        .map(schema.roles()::below)
+        .map(role -> charged(schema.roles().below(role)))
         .sorted(Comparator.comparingInt(steps -> -steps.size()))
         .toList();
   }
@@ -181,11 +182,10 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
       Operand.Variable stated = symbols.variable();
       branches.addAll(withEach(edges(member, schema.type(), stated, false), stated, classes));
     }
-    SortedSet<Role> typing = new TreeSet<>();
-    schema.rolesWithDomain(named).forEach(role -> typing.addAll(schema.roles().below(role)));
+    List<Role> typing = charged(schema.roles().belowAny(schema.rolesWithDomain(named)));
     Operand.Variable other = symbols.variable();
     // Transitivity adds no place where a role's triples start.
-    branches.addAll(direct(member, List.copyOf(typing), other, false));
+    branches.addAll(direct(member, typing, other, false));
     return branches;
   }
 
@@ -202,14 +202,15 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
       branches.addAll(inherited(member, ofClass, isReflexive));
     }
     SortedMap<Role, List<Term>> domains = new TreeMap<>();
-    for (Map.Entry<Role, List<Term>> declared : schema.domains().entrySet()) {
-      for (Role role : schema.roles().below(declared.getKey())) {
-        if (stored.mayHave(role.property())) {
-          domains.computeIfAbsent(role, _ -> new ArrayList<>()).addAll(declared.getValue());
-        }
+    for (Role role : schema.roles().belowAny(schema.domains().keySet())) {
+      if (stored.mayHave(role.property())) {
+        List<Term> declared =
+            schema.roles().above(List.of(role)).stream()
+                .flatMap(upper -> schema.domains().getOrDefault(upper, List.of()).stream())
+                .toList();
+        domains.put(role, charged(schema.classes().above(declared)));
       }
     }
-    domains.replaceAll((_, own) -> schema.classes().above(own));
     branches.addAll(withValuesOfRoles(member, symbols.variable(), ofClass, domains));
     return branches;
   }
@@ -264,7 +265,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
       if (!hasEntailedClasses(role) && stored.mayHave(role.property())) {
         List<Term> above = new ArrayList<>(propertiesAbove(role));
         above.removeIf(property -> Role.of(property).equals(role));
-        properties.put(role, above);
+        properties.put(role, charged(above));
       }
     }
     branches.addAll(withValuesOfRoles(from, to, predicate, properties));
@@ -288,6 +289,7 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
 
   /** The predicates that each of a role's triples has. */
   private List<Term> propertiesAbove(Role role) {
+    symbols.budget().checkTime();
     return schema.roles().above(List.of(role)).stream()
         .filter(it -> !it.inverted() && it.property().kind() == TermKind.IRI)
         .map(Role::property)
@@ -319,6 +321,12 @@ record EntailedTriples(Schema schema, MergedTriples stored, Symbols symbols, boo
               symbols.table(cells, property, variable)));
     }
     return branches;
+  }
+
+  /** A deep hierarchy has many such lists, which together grow with the square of its depth. */
+  private <T> List<T> charged(List<T> members) {
+    symbols.budget().charge((long) BYTES_PER_MEMBER * members.size());
+    return members;
   }
 
   /** Joins a variable's values to each branch. */

@@ -5,6 +5,7 @@ import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Shape;
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.ErrorCode;
@@ -117,7 +118,7 @@ public record Entailment(boolean reasoning, List<Term> sameAs) {
     if (bound.isEmpty()) {
       return new Prepared(query, merging, slot -> slot);
     }
-    Symbols symbols = new Symbols(shape.slots(), query.parameters());
+    Symbols symbols = new Symbols(shape.slots(), query.parameters(), Budget.UNLIMITED);
     List<Integer> slots = new ArrayList<>();
     List<Operand> row = new ArrayList<>();
     for (Term term : bound.keySet()) {

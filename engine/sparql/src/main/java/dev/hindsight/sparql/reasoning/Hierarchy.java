@@ -1,6 +1,7 @@
 package dev.hindsight.sparql.reasoning;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,17 +45,31 @@ final class Hierarchy<T extends Comparable<T>> {
     return below(member, Integer.MAX_VALUE);
   }
 
+  /** With the members themselves. */
+  List<T> belowAny(Collection<T> members) {
+    return reached(members, children, Integer.MAX_VALUE);
+  }
+
+  /** The part of this hierarchy that lies at or above some members. */
+  Hierarchy<T> partAbove(Collection<T> members) {
+    Hierarchy<T> part = new Hierarchy<>();
+    for (T member : above(members)) {
+      parents.getOrDefault(member, List.of()).forEach(parent -> part.add(member, parent));
+    }
+    return part;
+  }
+
   /** A member and all below it. Once they are more than {@code most}, the rest may be left out. */
   List<T> below(T member, int most) {
     return reached(List.of(member), children, most);
   }
 
   /** With the members themselves. */
-  List<T> above(List<T> members) {
+  List<T> above(Collection<T> members) {
     return reached(members, parents, Integer.MAX_VALUE);
   }
 
-  private List<T> reached(List<T> starts, Map<T, List<T>> edges, int most) {
+  private List<T> reached(Collection<T> starts, Map<T, List<T>> edges, int most) {
     Set<T> seen = new HashSet<>(starts);
     List<T> found = new ArrayList<>(seen);
     for (int at = 0; at < found.size() && found.size() <= most; at++) {

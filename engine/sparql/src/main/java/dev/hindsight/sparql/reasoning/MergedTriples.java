@@ -7,6 +7,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Patterns for the stored triples, with each term taken for the least of its group. They may give a
@@ -26,6 +27,10 @@ record MergedTriples(Identity identity, StoredData data, Symbols symbols) {
    * One way to fill a place: what the stored pattern has there, and what ties that to the place.
    */
   private record Way(Operand stored, List<Algebra> joined, List<Expression> conditions) {
+    int size() {
+      return joined.size() + conditions.size();
+    }
+
     static List<Way> only(Operand stored) {
       return List.of(new Way(stored, List.of(), List.of()));
     }
@@ -112,14 +117,14 @@ record MergedTriples(Identity identity, StoredData data, Symbols symbols) {
     return List.of(new Way(member, List.of(symbols.oneOf(member, group)), List.of()));
   }
 
-  private static List<Algebra> combined(
-      List<Way> subjects, List<Way> predicates, List<Way> objects) {
+  private List<Algebra> combined(List<Way> subjects, List<Way> predicates, List<Way> objects) {
     List<Algebra> branches = new ArrayList<>();
     for (Way subject : subjects) {
       for (Way predicate : predicates) {
         for (Way object : objects) {
           List<Algebra> joined = new ArrayList<>();
           List<Expression> conditions = new ArrayList<>();
+          symbols.countPattern(Stream.of(subject, predicate, object).mapToInt(Way::size).sum());
           joined.add(new Algebra.Triple(subject.stored, predicate.stored, object.stored));
           for (Way way : List.of(subject, predicate, object)) {
             joined.addAll(way.joined);

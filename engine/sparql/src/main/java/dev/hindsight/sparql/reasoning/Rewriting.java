@@ -2,6 +2,7 @@ package dev.hindsight.sparql.reasoning;
 
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Shape;
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.sparql.ParsedQuery;
@@ -42,11 +43,16 @@ public final class Rewriting {
    * @param holdsSchema whether the query reads all that its caller may, and so the schema's triples
    */
   public static Rewriting of(
-      ParsedQuery query, Schema schema, Identity identity, StoredData data, boolean holdsSchema) {
+      ParsedQuery query,
+      Schema schema,
+      Identity identity,
+      StoredData data,
+      boolean holdsSchema,
+      Budget budget) {
     return Queries.withRoomForChains(
         () -> {
           Shape old = query.shape();
-          Symbols symbols = new Symbols(old.slots(), query.parameters());
+          Symbols symbols = new Symbols(old.slots(), query.parameters(), budget);
           var root =
               new ShapeRewriter(old.root(), schema, identity, data, symbols)
                   .rewrite(
@@ -87,6 +93,11 @@ public final class Rewriting {
   /** The new slot of one of the old shape's variables, or -1. */
   int slotOf(int old) {
     return slots.getOrDefault((long) old, -1);
+  }
+
+  /** About the heap that a request needs to hold it and plan it. */
+  public long preparedBytes() {
+    return bytes + (shape.isWide() ? shape.preparedBytes() : 0);
   }
 
   /** About the heap that it takes. */

@@ -15,6 +15,7 @@ import static dev.hindsight.sparql.reasoning.Vocabulary.UNUSED_PREDICATES;
 
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.IndexedRows;
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import java.util.ArrayList;
@@ -57,6 +58,9 @@ public final class Schema {
   private final SortedMap<Role, List<Term>> domains = new TreeMap<>();
   private final Map<Term, List<Role>> rolesByDomain = new HashMap<>();
 
+  /** The domains and the classes above them, which are mostly a small part of all. */
+  private Hierarchy<Term> domainClasses = new Hierarchy<>();
+
   private IndexedRows subclasses = IndexedRows.of(2, List.of());
   private List<String> firstUnused = List.of();
   private boolean omitsLiterals;
@@ -70,14 +74,15 @@ public final class Schema {
   }
 
   /**
-   * From triples as they are stored. Each term counts as the least of its group.
+   * From triples as they are stored. Each term counts as the least of its group. Its size is in
+   * proportion to theirs.
    *
    * @param graphs those that hold them, or null if they are those of all graphs
    */
   public static Schema of(
-      Collection<Axiom> stored, Identity identity, @Nullable List<Term> graphs) {
+      Collection<Axiom> stored, Identity identity, @Nullable List<Term> graphs, Budget budget) {
     Schema schema = new Schema(identity, graphs);
-    schema.new Reading(new HashSet<>(stored)).run();
+    schema.new Reading(new HashSet<>(stored), budget).run();
     return schema;
   }
 
@@ -172,7 +177,9 @@ public final class Schema {
 
   /** Those whose domain is this class or one below it. */
   List<Role> rolesWithDomain(Term domain) {
-    return rolesByDomain.getOrDefault(domain, List.of());
+    return domainClasses.below(domain).stream()
+        .flatMap(each -> rolesByDomain.getOrDefault(each, List.of()).stream())
+        .toList();
   }
 
   /** Whether anything can have a class that no triple gives it. */
@@ -195,7 +202,10 @@ public final class Schema {
     private final Set<Axiom> unused = new HashSet<>();
     private final Set<List<Role>> inclusions = new HashSet<>();
 
-    Reading(Collection<Axiom> stored) {
+    private final Budget budget;
+
+    Reading(Collection<Axiom> stored, Budget budget) {
+      this.budget = budget;
       for (Axiom axiom : stored) {
         Axiom merged =
             new Axiom(
@@ -216,7 +226,7 @@ public final class Schema {
       readHierarchies();
       noteUnusedKinds();
       // Entailed classes would feed these axioms again, which no finite union spells out.
-      List<Role> aboveType = roles.above(List.of(type));
+      Set<Role> aboveType = Set.copyOf(roles.above(List.of(type)));
       if (aboveType.contains(type.inverse())) {
         unused.add(new Axiom(type.property(), type.property(), SYMMETRIC));
       }
@@ -239,12 +249,11 @@ public final class Schema {
                   unused.add(new Axiom(property, side, domain));
                 }
                 domains.computeIfAbsent(role, _ -> new ArrayList<>(1)).add(domain);
-                for (Term each : classes.above(List.of(domain))) {
-                  rolesByDomain.computeIfAbsent(each, _ -> new ArrayList<>(1)).add(role);
-                }
+                rolesByDomain.computeIfAbsent(domain, _ -> new ArrayList<>(1)).add(role);
               }
             });
       }
+      domainClasses = classes.partAbove(rolesByDomain.keySet());
       List<Term> cells = new ArrayList<>();
       classes.forEachEdge((child, parent) -> cells.addAll(List.of(child, parent)));
       subclasses = IndexedRows.of(2, cells);
@@ -259,6 +268,7 @@ public final class Schema {
       Set<Role> readForClasses = new HashSet<>();
       int known;
       do {
+        budget.checkTime();
         known = inclusions.size();
         forEach(SUBPROPERTY, (lower, upper) -> include(Role.of(lower), Role.of(upper)));
         forEach(

@@ -4,16 +4,29 @@ import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.IndexedRows;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.SizeLimit;
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 
-/** Numbers the variables and parameters that one rewriting adds to a shape's own. */
+/**
+ * Numbers the variables and parameters that one rewriting adds to a shape's own, and charges for
+ * all that it adds.
+ */
 final class Symbols {
   /** A longer list is one parameter, so that lists of similar length share a shape. */
   static final int MOST_INLINE_TERMS = 16;
 
+  /** For its algebra, and the three trees through which it becomes a shape. */
+  private static final int BYTES_PER_PATTERN = 1500;
+
+  private static final int BYTES_PER_PARAMETER = 300;
+
+  /** Beside its text, which is copied as the rows are packed. */
+  private static final int BYTES_PER_CELL = 32;
+
+  private final Budget budget;
   private final List<Term> parameters;
   private final IdentityHashMap<IndexedRows, Operand> tables = new IdentityHashMap<>();
 
@@ -21,11 +34,23 @@ final class Symbols {
   private final IdentityHashMap<List<Term>, IndexedRows> lists = new IdentityHashMap<>();
 
   private int slots;
+  private int patterns;
   private long addedBytes;
 
-  Symbols(int slots, Term[] given) {
+  Symbols(int slots, Term[] given, Budget budget) {
+    this.budget = budget;
     parameters = new ArrayList<>(List.of(given));
     this.slots = slots;
+  }
+
+  Budget budget() {
+    return budget;
+  }
+
+  /** Call it before making a triple pattern, with so many tables and filters beside it. */
+  void countPattern(int beside) {
+    SizeLimit.STEPS.check(++patterns);
+    budget.charge(BYTES_PER_PATTERN * (1L + beside));
   }
 
   Operand.Variable variable() {
@@ -40,6 +65,7 @@ final class Symbols {
 
   /** For a term that something else keeps, and has booked. */
   private Operand shared(Term value) {
+    budget.charge(BYTES_PER_PARAMETER);
     parameters.add(value);
     return new Operand.Parameter(parameters.size() - 1);
   }
@@ -66,6 +92,7 @@ final class Symbols {
   }
 
   private IndexedRows indexed(int width, List<Term> cells) {
+    budget.charge(cells.stream().mapToLong(it -> BYTES_PER_CELL + 3L * it.bytes().length).sum());
     IndexedRows rows = IndexedRows.of(width, cells);
     addedBytes += rows.bytes();
     return rows;

@@ -3,6 +3,7 @@ package dev.hindsight.sparql.reasoning;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Operand;
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.Term;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ final class TripleQueries {
 
   /** For the triples that have one of some predicates, or give one of some classes by a role. */
   static Canonical of(List<Term> predicates, List<Role> typing, List<Term> classes) {
-    Symbols symbols = new Symbols(0, new Term[0]);
+    Symbols symbols = new Symbols(0, new Term[0], Budget.UNLIMITED);
     Operand.Variable subject = symbols.variable();
     Operand.Variable predicate = symbols.variable();
     Operand.Variable object = symbols.variable();

@@ -55,6 +55,7 @@ final class TrustCommands {
       List<Term> graphs =
           PolicyOptions.replacing(List.of(), schema).stream().map(TermRules::iri).toList();
       if (schema != null) {
+        SchemaGraphs.requireKnown(graphs, reconfiguration.catalog());
         setSchema(reconfiguration.operator().ledger(), graphs);
         System.out.println("Reasoning follows this schema from the next query on.");
       }

@@ -410,6 +410,8 @@ public final class Call implements AutoCloseable {
             work,
             () -> {
               forgetParsed.run();
+              // Requests that each kept half of their links would wait for each other for ever.
+              queries.close();
               catalog = null;
             });
   }

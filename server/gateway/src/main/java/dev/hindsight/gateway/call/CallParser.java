@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.call;
 
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.sparql.ParseMeter;
@@ -37,6 +38,13 @@ public final class CallParser {
       parsed.close();
       throw failure;
     }
+  }
+
+  /** For making a text to parse. What is charged to it stays so for as long as a parse does. */
+  public Budget budget() {
+    MemoryAccount.Holding made = call.exchange().memory().hold();
+    parses.add(made);
+    return Budget.of(made, () -> call.deadline().check());
   }
 
   /** Here if its text is short, and otherwise on another thread. */

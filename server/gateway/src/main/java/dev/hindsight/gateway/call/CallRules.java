@@ -3,6 +3,7 @@ package dev.hindsight.gateway.call;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.core.Term;
 import dev.hindsight.gateway.reasoning.Reader;
 import dev.hindsight.gateway.reasoning.Rules;
 import dev.hindsight.sparql.ParsedQuery;
@@ -11,6 +12,7 @@ import dev.hindsight.sparql.reasoning.Entailment;
 import dev.hindsight.sparql.reasoning.Rewriting;
 import io.netty.util.AsciiString;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The schema and the links of a call that asks for reasoning or identity, at its snapshot. */
@@ -53,6 +55,11 @@ public final class CallRules {
   Rewriting rewriting(ParsedQuery parsed, Dataset dataset) {
     long stores = call.readStores();
     return current().rewriting(parsed, dataset, call.readCatalog(), stores);
+  }
+
+  /** Gives the term that stands for one in the call's answer. */
+  public UnaryOperator<Term> links() {
+    return current()::least;
   }
 
   boolean allowCaching() {

@@ -14,9 +14,8 @@ import dev.hindsight.gateway.access.Rights;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.write.SettingWriter;
-import dev.hindsight.wire.Fiber;
 import io.netty.buffer.ByteBufUtil;
-import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -56,7 +55,8 @@ public final class Definitions {
       Caffeine.newBuilder()
           .executor(Runnable::run)
           .maximumWeight(CACHE_BYTES)
-          .<String, Definition>weigher((_, known) -> 1024 + 4 * known.value.length())
+          .<String, Definition>weigher(
+              (_, known) -> 1024 + 8 * known.value.length() + known.query.parameterBytes())
           .build();
 
   public static boolean isName(String name) {
@@ -89,14 +89,11 @@ public final class Definitions {
     return known;
   }
 
-  /** In the order of their names. It lets other requests run meanwhile. */
-  public List<Definition> all(Catalog catalog) {
-    List<Definition> all = new ArrayList<>();
-    for (String key : keysIn(catalog)) {
-      all.add(requireNonNull(find(catalog, key.substring(QuerySettings.PREFIX.length()))));
-      Fiber.maybeYield();
-    }
-    return all;
+  /** In the order of their names. Each is read only when it is reached, since all may not fit. */
+  public Iterator<Definition> all(Catalog catalog) {
+    return keysIn(catalog).stream()
+        .map(key -> requireNonNull(find(catalog, key.substring(QuerySettings.PREFIX.length()))))
+        .iterator();
   }
 
   private static List<String> keysIn(Catalog catalog) {

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.named;
 
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -71,6 +72,11 @@ public final class NamedQuery {
     return parameters;
   }
 
+  /** About the heap of its parameters, which may be far more than that of its text. */
+  int parameterBytes() {
+    return parameters.values().stream().mapToInt(Parameter::bytes).sum();
+  }
+
   private void requireCallable() {
     if (flaw != null && !isCallable) {
       throw new HindsightException(
@@ -83,11 +89,11 @@ public final class NamedQuery {
     var _ =
         new NamedQuery(
                 "#+ parameters: {day: {type: date, default: 2026-01-31}}\nASK { ?s ?p $day }")
-            .checked(_ -> false);
+            .checked(_ -> false, Budget.UNLIMITED);
   }
 
   /** Refuses a query that no call could run. Its parameters must not have the names of options. */
-  public NamedQuery checked(Predicate<String> isOption) {
+  public NamedQuery checked(Predicate<String> isOption, Budget budget) {
     if (flaw != null) {
       throw flaw;
     }
@@ -97,10 +103,10 @@ public final class NamedQuery {
       }
     }
     try {
-      Queries.parse(sample(false));
+      Queries.parse(sample(false, budget));
     } catch (HindsightException asIri) {
       try {
-        Queries.parse(sample(true));
+        Queries.parse(sample(true, budget));
       } catch (HindsightException _) {
         throw asIri;
       }
@@ -108,10 +114,10 @@ public final class NamedQuery {
     return this;
   }
 
-  private QueryText sample(boolean asText) {
+  private QueryText sample(boolean asText, Budget budget) {
     Map<String, List<Term>> values = new HashMap<>();
     parameters.forEach((name, parameter) -> values.put(name, parameter.sample(asText)));
-    return query.fill(values, Queries.DEFAULT_BASE);
+    return query.fill(values, Queries.DEFAULT_BASE, budget);
   }
 
   /** Refuses a name that is no parameter. A misspelt one would otherwise get its default. */
@@ -132,20 +138,23 @@ public final class NamedQuery {
    * @param bindings the call's {@code $NAME} parameters, by name
    */
   public QueryText bind(
-      Function<String, List<String>> given, Map<String, Term> bindings, String base) {
+      Function<String, List<String>> given,
+      Map<String, Term> bindings,
+      String base,
+      Budget budget) {
     requireCallable();
     Map<String, List<Term>> values = new HashMap<>();
     bindings.forEach((name, term) -> values.put(name, List.of(term)));
     for (Parameter parameter : parameters.values()) {
       List<String> texts = given.apply(parameter.name);
       if (!bindings.containsKey(parameter.name)) {
-        values.put(parameter.name, parameter.read(texts));
+        values.put(parameter.name, parameter.read(texts, budget));
       } else if (!parameter.declared.equals(Header.Declaration.NONE)
           || parameter.type != ValueType.TERM
           || !texts.isEmpty()) {
         throw parameter.wrong("must be given without $");
       }
     }
-    return query.fill(values, base);
+    return query.fill(values, base, budget);
   }
 }

@@ -4,11 +4,14 @@ import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.named.Definitions.Definition;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The OpenAPI 3.0 document of the named queries. Extensions give each one's text and owner. */
@@ -36,16 +39,35 @@ public final class OpenApi {
 
   private OpenApi() {}
 
-  /** With no {@code servers}, tools call the gateway that the document came from. */
-  public static Map<String, Object> of(List<Definition> definitions, long version) {
-    Map<String, Object> paths = new LinkedHashMap<>();
-    definitions.forEach(each -> paths.put("/api/" + each.name(), Map.of("get", operation(each))));
-    return Json.object(
-        "openapi", "3.0.3",
-        "info", Json.object("title", "Named queries", "version", Long.toString(version)),
-        "security", List.of(Map.of("token", List.of())),
-        "paths", paths,
-        "components", components());
+  /**
+   * Gives the document's JSON in pieces, with one query in each. With no {@code servers}, tools
+   * call the gateway that the document came from.
+   */
+  public static void write(Iterator<Definition> definitions, long version, Consumer<byte[]> out) {
+    byte[] frame =
+        Json.write(
+            Json.object(
+                "openapi", "3.0.3",
+                "info", Json.object("title", "Named queries", "version", Long.toString(version)),
+                "security", List.of(Map.of("token", List.of())),
+                "components", components(),
+                "paths", Map.of()));
+    int endOfPaths = frame.length - "}}".length();
+    out.accept(Arrays.copyOf(frame, endOfPaths));
+    while (definitions.hasNext()) {
+      out.accept(member(definitions.next()));
+      if (definitions.hasNext()) {
+        out.accept(new byte[] {','});
+      }
+    }
+    out.accept(Arrays.copyOfRange(frame, endOfPaths, frame.length));
+  }
+
+  /** A query's path and its operation, with no braces around them. */
+  private static byte[] member(Definition definition) {
+    byte[] object =
+        Json.write(Map.of("/api/" + definition.name(), Map.of("get", operation(definition))));
+    return Arrays.copyOfRange(object, 1, object.length - 1);
   }
 
   private static Map<String, Object> operation(Definition definition) {

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.named;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -9,18 +10,23 @@ import dev.hindsight.core.TermKind;
 import dev.hindsight.sparql.ParameterizedQuery.Place;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One parameter of a named query. */
 final class Parameter {
   /** The most values that a list may have. */
   static final int MOST_VALUES = 5000;
+
+  /** Beside its text: its term, and its placeholder among the bindings. */
+  private static final int BYTES_PER_VALUE = 200;
 
   /** Begins a whole IRI. An id such as {@code DOID:1} only looks as if it had a scheme. */
   private static final Pattern WHOLE_IRI = Pattern.compile("(?i)[a-z][a-z0-9+.-]{0,30}://|urn:");
@@ -83,14 +89,26 @@ final class Parameter {
     defaults = declared.defaults() == null ? null : terms(given(declared.defaults()));
   }
 
+  /** About the heap that it takes, with its places. */
+  int bytes() {
+    return 2 * BYTES_PER_VALUE
+        + Stream.concat(Stream.ofNullable(defaults), Stream.ofNullable(choices))
+            .flatMap(Collection::stream)
+            .mapToInt(term -> BYTES_PER_VALUE + term.bytes().length)
+            .sum();
+  }
+
   private List<String> given(List<@Nullable String> values) {
     require(values.stream().allMatch(Objects::nonNull), "has a value that YAML reads as null");
     return values.stream().map(Objects::requireNonNull).toList();
   }
 
   /** The terms for the values that a call gives, which may be none. */
-  List<Term> read(List<String> values) {
+  List<Term> read(List<String> values, Budget budget) {
     if (!values.isEmpty()) {
+      int base = declared.base() == null ? 0 : declared.base().length();
+      budget.charge(
+          values.stream().mapToLong(it -> BYTES_PER_VALUE + 3L * (base + it.length())).sum());
       List<Term> terms = terms(values);
       if (choices == null && terms.stream().anyMatch(term -> term.kind() == TermKind.IRI)) {
         values.forEach(this::requireOneIri);

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.reasoning;
 import dev.hindsight.algebra.Canonical;
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.operators.Deadline;
@@ -31,6 +32,10 @@ public record Reader(
 
   Reader heldBy(Congestion other) {
     return new Reader(snapshot, read, readable, deadline, copy, other, memory);
+  }
+
+  Budget budget() {
+    return Budget.of(memory, deadline::check);
   }
 
   /** A query of the union of some graphs, or of all for null. */

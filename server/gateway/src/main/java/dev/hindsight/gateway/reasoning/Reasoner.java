@@ -112,7 +112,7 @@ public final class Reasoner implements MemoryAccount.Cache {
       schema = (Schema) axioms.value;
       isKept = isKept(key, axioms);
     }
-    return new Rules(asked, schema, identity, reader.readable(), isKept ? rewritings : null);
+    return new Rules(asked, schema, identity, reader, isKept ? rewritings : null);
   }
 
   private boolean isKept(Key key, Read read) {
@@ -168,7 +168,7 @@ public final class Reasoner implements MemoryAccount.Cache {
   /** An axiom may name a further predicate for axioms, so it reads until none is new. */
   private Read readSchema(Key key, Identity identity, Reader reader) {
     CatalogData data = new CatalogData(reader.read().summary(), key.readable, Identity.NONE);
-    Schema schema = Schema.of(List.of(), identity, null);
+    Schema schema = Schema.of(List.of(), identity, null, reader.budget());
     while (true) {
       Canonical wanted = schema.query(data::mayHave);
       boolean mayKeep = !readsBarred(reader.query(wanted, key.graphs), reader);
@@ -176,7 +176,8 @@ public final class Reasoner implements MemoryAccount.Cache {
       List<Term> sources = readEach(wanted, key.graphs, reader, axioms);
       schema =
           Fiber.offload(
-              axioms.triples().size(), () -> Schema.of(axioms.triples(), identity, sources));
+              axioms.triples().size(),
+              () -> Schema.of(axioms.triples(), identity, sources, reader.budget()));
       Canonical next = schema.query(data::mayHave);
       if (next.shape().equals(wanted.shape())
           && Arrays.equals(next.parameters(), wanted.parameters())) {

@@ -2,6 +2,7 @@ package dev.hindsight.gateway.reasoning;
 
 import dev.hindsight.algebra.Dataset;
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.core.Term;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.sparql.reasoning.Entailment;
@@ -14,31 +15,52 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The schema and the links that one caller can read at one version. */
+/** The schema and the links that one request can read at its version. */
 public final class Rules {
   private final Entailment asked;
   private final Schema schema;
   private final Identity identity;
-  private final long readable;
+  private final Reader reader;
   private final @Nullable Rewritings kept;
+
+  /** What is booked for the largest rewriting that the request has got. */
+  private long bookedBytes;
 
   /** With no {@code kept}, nothing that is made from them may outlast the request. */
   Rules(
       Entailment asked,
       Schema schema,
       Identity identity,
-      long readable,
+      Reader reader,
       @Nullable Rewritings kept) {
     this.asked = asked;
     this.schema = schema;
     this.identity = identity;
-    this.readable = readable;
+    this.reader = reader;
     this.kept = kept;
   }
 
-  /** For a query of the stores in a mask, at a catalog of these rules' version. */
+  /**
+   * For a query of the stores in a mask, at a catalog of these rules' version. It is made within
+   * the request's deadline, and stays booked in the request's memory, even if it was kept.
+   */
   public Rewriting rewriting(ParsedQuery query, Dataset dataset, Catalog read, long stores) {
-    boolean holdsSchema = dataset.equals(Dataset.EVERYTHING) && stores == readable;
+    MemoryAccount.Holding memory = reader.memory();
+    long before = memory.bytes();
+    Rewriting rewriting;
+    try {
+      rewriting = find(query, dataset, read, stores);
+    } finally {
+      memory.resize(before);
+    }
+    long more = Math.max(0, rewriting.preparedBytes() - bookedBytes);
+    memory.add(more);
+    bookedBytes += more;
+    return rewriting;
+  }
+
+  private Rewriting find(ParsedQuery query, Dataset dataset, Catalog read, long stores) {
+    boolean holdsSchema = dataset.equals(Dataset.EVERYTHING) && stores == reader.readable();
     Supplier<Rewriting> anew =
         () ->
             Fiber.offload(
@@ -49,7 +71,8 @@ public final class Rules {
                         schema,
                         identity,
                         new CatalogData(read.summary(), stores, identity),
-                        holdsSchema));
+                        holdsSchema,
+                        reader.budget()));
     return kept == null
         ? anew.get()
         : kept.get(

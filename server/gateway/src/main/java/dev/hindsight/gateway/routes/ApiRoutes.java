@@ -4,14 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.admission.Admission;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Conditions;
 import dev.hindsight.gateway.http.Exchange;
-import dev.hindsight.gateway.http.Json;
+import dev.hindsight.gateway.http.Response;
 import dev.hindsight.gateway.named.Definitions;
 import dev.hindsight.gateway.named.Definitions.Definition;
 import dev.hindsight.gateway.named.NamedQuery;
@@ -20,14 +22,17 @@ import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.sparql.QueryText;
 import dev.hindsight.wire.Fiber;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import java.util.List;
+import java.io.ByteArrayOutputStream;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** {@code /api}: stores, lists, removes and calls named queries. */
 final class ApiRoutes {
+  private static final int MOST_UNSENT_BYTES = 1 << 20;
+
   private final Definitions definitions = new Definitions();
   private final SparqlRoutes sparql;
 
@@ -40,16 +45,31 @@ final class ApiRoutes {
     sparql.waits().serve(call, call.exchange().target(), new NamedRead(name));
   }
 
+  /** The document can be fifty times as long as the texts, so a long one is sent as it is made. */
   void list(Call call) {
-    List<Definition> all = definitions.all(call.catalog());
-    long version = call.catalog().version();
-    long characters = all.stream().mapToLong(each -> 1000 + each.value().length()).sum();
-    call.exchange().memory().hold().resize(4 * characters);
-    byte[] document = Fiber.offload(characters, () -> Json.write(OpenApi.of(all, version)));
-    call.exchange()
-        .response()
-        .header(Call.VERSION, version)
-        .send(200, HttpHeaderValues.APPLICATION_JSON, document);
+    Catalog catalog = call.catalog();
+    Response response =
+        call.exchange()
+            .response()
+            .header(Call.VERSION, catalog.version())
+            .header(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
+    MemoryAccount.Holding memory = call.exchange().memory().hold();
+    ByteArrayOutputStream unsent = new ByteArrayOutputStream();
+    OpenApi.write(
+        definitions.all(catalog),
+        catalog.version(),
+        piece -> {
+          call.deadline().check();
+          // The buffer doubles as it grows, and is copied to be sent.
+          memory.resize(Math.max(memory.bytes(), 4L * (unsent.size() + piece.length)));
+          unsent.writeBytes(piece);
+          if (unsent.size() > MOST_UNSENT_BYTES) {
+            response.part(unsent.toByteArray(), unsent.size());
+            unsent.reset();
+          }
+          Fiber.maybeYield();
+        });
+    response.end(200, unsent.toByteArray(), unsent.size());
   }
 
   void show(Call call, String name) {
@@ -59,8 +79,14 @@ final class ApiRoutes {
 
   void explain(Call call, String name) {
     Definition definition = require(call, call.catalog(), name);
-    QueryText text = bind(call, definition, ApiRoutes::isOptionOfExplanation);
-    call.exchange().response().json(200, call.carryThrough(() -> sparql.explain(call, text)));
+    call.exchange()
+        .response()
+        .json(
+            200,
+            call.carryThrough(
+                () ->
+                    sparql.explain(
+                        call, bind(call, definition, ApiRoutes::isOptionOfExplanation))));
   }
 
   static void put(Call call, String name) {
@@ -81,7 +107,9 @@ final class ApiRoutes {
     if (owner != null) {
       call.require(Right.ADMIN_ALL);
     }
-    call.parser().parse(text, () -> new NamedQuery(text).checked(ApiRoutes::isOptionOfExplanation));
+    Budget budget = call.parser().budget();
+    call.parser()
+        .parse(text, () -> new NamedQuery(text).checked(ApiRoutes::isOptionOfExplanation, budget));
     boolean isNew = Definitions.put(call, name, text, owner);
     exchange.response().json(isNew ? 201 : 200, Map.of("name", name));
   }
@@ -135,7 +163,9 @@ final class ApiRoutes {
                 definition.query().requireParameter(name);
               }
             });
-    return definition.query().bind(call.parameters()::all, options.bindings(), options.base());
+    return definition
+        .query()
+        .bind(call.parameters()::all, options.bindings(), options.base(), call.parser().budget());
   }
 
   /** The definition that a run began with is not that of its snapshot. No row has been given. */

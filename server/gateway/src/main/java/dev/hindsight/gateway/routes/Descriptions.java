@@ -11,6 +11,7 @@ import dev.hindsight.core.TermKind;
 import dev.hindsight.core.TermTable;
 import dev.hindsight.core.Terms;
 import dev.hindsight.gateway.call.Call;
+import dev.hindsight.gateway.call.CallRules;
 import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.gateway.http.Conditions;
 import dev.hindsight.gateway.results.Answer;
@@ -23,6 +24,7 @@ import dev.hindsight.query.Served;
 import dev.hindsight.sparql.ParsedQuery;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,10 @@ final class Descriptions implements ResultSink, Lookups.Rows, AutoCloseable {
 
   private final @Nullable GraphAnswer answer;
   private final MemoryAccount.Holding memory;
+
+  /** Gives the id that stands for one, if the call merges any. */
+  private final @Nullable UnaryOperator<Term> links;
+
   private final Slice slice = new Slice();
 
   /** Numbered in the order that they are described. */
@@ -43,6 +49,8 @@ final class Descriptions implements ResultSink, Lookups.Rows, AutoCloseable {
 
   private Descriptions(Call call, @Nullable GraphAnswer answer) {
     this.answer = answer;
+    CallRules rules = call.queries().rules();
+    links = rules == null ? null : rules.links();
     memory = call.exchange().memory().open();
   }
 
@@ -100,10 +108,11 @@ final class Descriptions implements ResultSink, Lookups.Rows, AutoCloseable {
     }
   }
 
-  private void want(Slice resource) {
-    if (resource.kind().isLiteral()) {
+  private void want(Slice named) {
+    if (named.kind().isLiteral()) {
       return;
     }
+    Slice resource = links == null ? named : slice.set(links.apply(named.toTerm()));
     if (!resources.hasRoom(1, resource.length())) {
       memory.resize(resources.bytesHeld() + resources.bytesToGrow(1, resource.length()));
     }

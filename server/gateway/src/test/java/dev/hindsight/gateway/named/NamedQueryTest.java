@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Budget;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -28,9 +30,13 @@ class NamedQueryTest {
     for (int at = 0; at < namesAndValues.length; at += 2) {
       given.computeIfAbsent(namesAndValues[at], _ -> new ArrayList<>()).add(namesAndValues[at + 1]);
     }
-    NamedQuery query = new NamedQuery(text).checked(_ -> false);
+    NamedQuery query = new NamedQuery(text).checked(_ -> false, Budget.UNLIMITED);
     return Queries.parse(
-        query.bind(name -> given.getOrDefault(name, List.of()), Map.of(), Queries.DEFAULT_BASE));
+        query.bind(
+            name -> given.getOrDefault(name, List.of()),
+            Map.of(),
+            Queries.DEFAULT_BASE,
+            Budget.UNLIMITED));
   }
 
   /** It asks often enough for the parser's caches to answer too. */
@@ -100,7 +106,7 @@ class NamedQueryTest {
           """)
   void aValueOfAnotherTypeIsRefusedByName(String declaration, String value) {
     String text = "#+ parameters: {x: %s}\nASK { ?s ?p $x }".formatted(declaration);
-    new NamedQuery(text).checked(_ -> false);
+    new NamedQuery(text).checked(_ -> false, Budget.UNLIMITED);
     assertTrue(
         assertThrows(HindsightException.class, () -> call(text, "x", value))
             .getMessage()
@@ -149,9 +155,11 @@ class NamedQueryTest {
   void aValueNeverEntersTheTextThatIsParsed(String value) {
     NamedQuery query =
         new NamedQuery("#+ parameters: {x: {type: string, list: true}}\nASK { VALUES ?s { $x } }");
-    QueryText bound = query.bind(_ -> List.of(value), Map.of(), Queries.DEFAULT_BASE);
+    QueryText bound =
+        query.bind(_ -> List.of(value), Map.of(), Queries.DEFAULT_BASE, Budget.UNLIMITED);
     assertEquals(
-        query.bind(_ -> List.of("plain"), Map.of(), Queries.DEFAULT_BASE).text(), bound.text());
+        query.bind(_ -> List.of("plain"), Map.of(), Queries.DEFAULT_BASE, Budget.UNLIMITED).text(),
+        bound.text());
     assertEquals(List.of(Term.string(value)), List.of(Queries.parse(bound).parameters()));
   }
 
@@ -196,14 +204,17 @@ class NamedQueryTest {
   @Test
   void aTextThatOnlyAnEarlierReleaseWouldStoreCanStillBeListed() {
     NamedQuery remark = new NamedQuery("ASK {\n#+ a remark\n?s ?p $x }");
-    assertThrows(HindsightException.class, () -> remark.checked(_ -> false));
+    assertThrows(HindsightException.class, () -> remark.checked(_ -> false, Budget.UNLIMITED));
     assertEquals(
         Map.of("x", Term.integer(1)),
-        remark.bind(_ -> List.of("1"), Map.of(), Queries.DEFAULT_BASE).bindings());
+        remark
+            .bind(_ -> List.of("1"), Map.of(), Queries.DEFAULT_BASE, Budget.UNLIMITED)
+            .bindings());
     NamedQuery alias =
         new NamedQuery("#+ parameters: {x: {type: string, default: *a}}\nASK { ?s ?p $x }");
     assertThrows(
-        HindsightException.class, () -> alias.bind(_ -> List.of(), Map.of(), Queries.DEFAULT_BASE));
+        HindsightException.class,
+        () -> alias.bind(_ -> List.of(), Map.of(), Queries.DEFAULT_BASE, Budget.UNLIMITED));
   }
 
   @Test
@@ -212,6 +223,22 @@ class NamedQueryTest {
         "ASK { VALUES ?s { $l } ?s <hindsight:l:0> ?l__member0 FILTER(?l__member0 IN ($l)) }";
     assertMeans(
         query.replace("$l", "<urn:a>"), "#+ parameters: {l: {list: true}}\n" + query, "l", "urn:a");
+  }
+
+  @Test
+  void aListIsChargedAtEachMentionAndNeverPassesTheLimitOfAText() {
+    List<String> ids = IntStream.range(0, 5000).mapToObj(at -> "urn:" + at).toList();
+    long[] charged = {0};
+    IntFunction<QueryText> mentioned =
+        times ->
+            new NamedQuery(
+                    "#+ parameters: {d: {list: true}}\nASK { %s }"
+                        .formatted("VALUES ?d { $d } ".repeat(times)))
+                .bind(_ -> ids, Map.of(), Queries.DEFAULT_BASE, bytes -> charged[0] += bytes);
+    assertTrue(mentioned.apply(50).text().length() < charged[0]);
+    assertEquals(
+        ErrorCode.REQUEST_TOO_LARGE,
+        assertThrows(HindsightException.class, () -> mentioned.apply(400)).code());
   }
 
   @Test

@@ -10,6 +10,8 @@ import dev.hindsight.wire.Fiber;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,21 @@ class NamedQueriesTest {
   private Client token(String name, String rights) {
     return new Client(two.url(), List.of())
         .token(one.issue("{\"name\":\"%s\",%s}".formatted(name, rights)));
+  }
+
+  @Test
+  void aLongListingIsSentAsItIsMade() {
+    String values =
+        IntStream.range(0, 2000).mapToObj(at -> "$p" + at).collect(Collectors.joining());
+    List<String> names = IntStream.range(0, 8).mapToObj(at -> "wide" + at).toList();
+    names.forEach(name -> put(one, name, "ASK { VALUES ?x { " + values + " } }").ok());
+    Client.Reply listing = one.get("/api").ok();
+    names.forEach(name -> one.send("DELETE", "/api/" + name).ok());
+
+    assertEquals("chunked", listing.header("Transfer-Encoding"));
+    JsonNode paths = listing.json().get("paths");
+    names.forEach(
+        name -> assertEquals(2002, paths.get("/api/" + name).at("/get/parameters").size()));
   }
 
   @Test

@@ -354,6 +354,8 @@ class ReasoningTest extends OnSmallCluster {
         "SELECT ?s { ?s ?p ?o FILTER(?p IN (X, Y)) }",
         "SELECT ?s { ?s ?p ?o FILTER(?p = X || ?s = Y || ?p = Y) }",
         "SELECT ?s { ?s X|Y ?o }",
+        "DESCRIBE X Y",
+        "DESCRIBE ?p X { :s1 ?p [] . :s2 Y [] }",
         "CONSTRUCT { ?s X ?o ; Y ?o } { ?s X ?o }"
       })
   void linkedIdsAndParametersEqualTheQueryWrittenOut(String query) {
