@@ -276,12 +276,32 @@ public final class Learner implements QueryRunner, AutoCloseable {
             selector.plan(
                 knownClass,
                 query.deadline(),
-                () -> knownClass.cost(query.catalog(), estimates, choices)));
+                () -> costedAsRun(knownClass, query.catalog(), estimates, choices, clock)));
     Map<String, Object> report = Reports.explanation(knownClass, selection, costed, source, actual);
+    report.put("plan", plan.id());
     Reports.addTimes(report, clock);
     Reports.addShortcuts(report, shortcuts);
     Reports.addPlanned(report, engine.explainShortcuts(query, plan));
     return report;
+  }
+
+  /** A plan with its joins in the order that they ran, and the estimates of that order. */
+  private static Choices costedAsRun(
+      KnownClass knownClass,
+      Catalog catalog,
+      Estimates estimates,
+      Choices planned,
+      StepClock clock) {
+    Choices asRun = planned;
+    for (List<Integer> order : clock.orders()) {
+      asRun = asRun.inOrder(order);
+    }
+    try {
+      return knownClass.cost(catalog, estimates, asRun);
+    } catch (IllegalArgumentException _) {
+      // A run may take a step in a way that no plan can name, so the estimates stay those planned.
+      return asRun;
+    }
   }
 
   /** The shapes that this gateway has run, busiest first. */

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -95,6 +96,29 @@ class AnalysisTest {
       assertEquals(4, rows.size(), chain);
       assertTrue(rows.getFirst() > 0 && rows.getLast() == 3, chain + " shows " + rows);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"In, true", "Apart, false"})
+  void stepsAreListedInTheOrderThatRan(String place, boolean onCopy) {
+    for (String chain : List.of(CHAIN.formatted(0, 7), CHAIN.formatted(7, 0))) {
+      Query query = query("* { " + chain.replace("#", place) + " }", onCopy);
+      List<Map<?, ?>> steps = analyzed(query);
+      for (int at = 1; at < steps.size(); at++) {
+        Object before = steps.get(at - 1).get("actualRows");
+        assertEquals(before, steps.get(at).get("actualRowsIn"), steps.toString());
+      }
+    }
+  }
+
+  @Test
+  void aSideThatSeveralBatchesJoinIsCountedOnce() {
+    link(0, 60_000, "pair", "party", i -> "drug" + i % 200);
+    link(0, 60_000, "pair", "party", i -> "drug" + i / 200 % 200);
+    link(0, 68, "drug", "treats", _ -> "gout");
+    link(0, 37, "drug", "treats", _ -> "flu");
+    Query query = query("* { ?a :treats :flu . ?pair :party ?a, ?b . ?b :treats :gout }", true);
+    assertEquals(Set.of(37L, 68L), Set.copyOf(shown(query, "treats")), analyzed(query)::toString);
   }
 
   @ParameterizedTest
@@ -181,14 +205,17 @@ class AnalysisTest {
 
   /** The actual rows of the steps that have some text in them. */
   private static List<?> shown(Query query, String text) {
+    return analyzed(query).stream()
+        .filter(step -> step.get("step").toString().contains(text))
+        .filter(step -> step.containsKey("actualRows"))
+        .map(step -> step.get("actualRows"))
+        .toList();
+  }
+
+  private static List<Map<?, ?>> analyzed(Query query) {
     Map<String, Object> report =
         Fiber.await(Fiber.start(stores.loops().next(), () -> learner.explain(query, true)));
     return ((List<?>) report.get("steps"))
-        .stream()
-            .map(step -> (Map<?, ?>) step)
-            .filter(step -> step.get("step").toString().contains(text))
-            .filter(step -> step.containsKey("actualRows"))
-            .map(step -> step.get("actualRows"))
-            .toList();
+        .stream().<Map<?, ?>>map(step -> (Map<?, ?>) step).toList();
   }
 }

@@ -47,6 +47,7 @@ final class ConjunctionOperator implements Operator {
     private final @Nullable Split split;
     private @Nullable Lookahead lookahead;
     private @Nullable JoinStep restart;
+    private @Nullable JoinOrders orders;
     private int restartsLeft = MAX_RESTARTS;
     private int firstMember;
 
@@ -70,14 +71,24 @@ final class ConjunctionOperator implements Operator {
         sides.release();
         return wanted;
       }
+      Runnable uncount = members.countsAnywhere() ? run.markCounts() : null;
       boolean wanted = true;
       for (JoinStep first = planned; first != null; first = restart) {
+        if (restart != null && uncount != null) {
+          // Even the steps that had finished were in vain.
+          uncount.run();
+          sides.uncount();
+        }
+        orders = run.isAnalyzed() ? new JoinOrders(planned) : null;
         restart = null;
         firstMember = first.member();
         Route route = new Route(this::leave);
         // A scan that is cut into parts must be read, and by the first step itself.
         wanted =
             route.finish(split == null ? route.follow(first, input) : route.join(first, input));
+      }
+      if (orders != null) {
+        run.joined(ConjunctionOperator.this, orders);
       }
       sides.release();
       return wanted;
@@ -141,6 +152,7 @@ final class ConjunctionOperator implements Operator {
       private final boolean diverted;
 
       private @Nullable ShorterLists shorter;
+      private boolean isSide;
 
       // The rows that it has counted into the member, and out of it.
       private long counted;
@@ -162,6 +174,9 @@ final class ConjunctionOperator implements Operator {
           // Its rows were cut short and thrown away, so they tell neither history nor a reader.
           run.count(step.counter(), -counted, -given);
         }
+        if (orders != null) {
+          orders.took(step, isSide ? rows.size() : counted);
+        }
         run.leave(outer);
         return wanted;
       }
@@ -173,6 +188,7 @@ final class ConjunctionOperator implements Operator {
         }
         SideJoin side = builtSide();
         if (side != null) {
+          isSide = true;
           return side.join(rows, joined -> passOn(side.last().next(), joined));
         }
         counted = run.countInput(step.counter(), rows);

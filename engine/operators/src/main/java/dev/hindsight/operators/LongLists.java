@@ -41,7 +41,7 @@ final class LongLists {
     int[] ids = pattern.constants(run);
     List<Reading> lists = new ArrayList<>();
     for (Batch rows : input.partition(slots)) {
-      ShardView.Cursor cursor = run.cursor();
+      ShardView.Cursor cursor = pattern.narrowed(run, run.cursor());
       pattern.takeKeys(rows, 0, ids);
       if (run.seek(cursor, ids, pattern.isNamed())) {
         lists.add(new Reading(cursor, rows));

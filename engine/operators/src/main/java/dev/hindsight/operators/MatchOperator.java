@@ -108,13 +108,7 @@ final class MatchOperator implements Operator {
       return tested.push(dead, allowance, watch, sink);
     }
     ShardView.Cursor plain = byObject ? run.cursor() : run.borrowCursor();
-    if (byObject) {
-      plain.preferObjectOrder();
-      if (!objectTests.isEmpty()) {
-        plain.skipObjects((objects, count) -> dropFailing(run, objects, count));
-      }
-    }
-    ShardView.Cursor cursor = searching(run, plain);
+    ShardView.Cursor cursor = narrowed(run, plain);
     int[] ids = constants(run);
     int most = oneIsEnough && !repeatsVariable ? 1 : Integer.MAX_VALUE;
     Matches matches = matches(run, input, dead);
@@ -258,6 +252,17 @@ final class MatchOperator implements Operator {
    */
   void filteredBy(List<Plan> plans) {
     textConditions = TextConditions.of(plan, plans);
+  }
+
+  /** A cursor that may leave out the matches which the filters after the pattern would drop. */
+  ShardView.Cursor narrowed(ShardRun run, ShardView.Cursor plain) {
+    if (byObject) {
+      plain.preferObjectOrder();
+      if (!objectTests.isEmpty()) {
+        plain.skipObjects((objects, count) -> dropFailing(run, objects, count));
+      }
+    }
+    return searching(run, plain);
   }
 
   /** The cursor, or one that reads it for the candidates of a text index. */

@@ -39,6 +39,9 @@ final class PipelineOperator implements Operator {
 
   @Override
   public boolean run(Run run, Batch input, Sink sink) {
+    if (run.isAnalyzed()) {
+      run.joined(this, new JoinOrders(first));
+    }
     Stages stages = new Stages(run, sink);
     return run.holding(stages, () -> stages.finish(stages.follow(first, input)));
   }

@@ -396,6 +396,23 @@ public abstract class Run extends RunMemory {
     return clock != null;
   }
 
+  /** Tells an analysis which steps a join has taken. */
+  final void joined(Operator join, JoinOrders orders) {
+    if (clock != null && !repeats) {
+      clock.joined(join, orders);
+    }
+  }
+
+  /** Gives what takes back all the rows that are counted from now on. */
+  final Runnable markCounts() {
+    long[] in = rowsIn.clone();
+    long[] out = rowsOut.clone();
+    return () -> {
+      System.arraycopy(in, 0, rowsIn, 0, in.length);
+      System.arraycopy(out, 0, rowsOut, 0, out.length);
+    };
+  }
+
   /** Begins a step's time, if that is wanted. The result is for {@link #leave}. */
   public final int enter(int item) {
     return clock == null || item < 0 ? UNTIMED : clock.turnTo(item);

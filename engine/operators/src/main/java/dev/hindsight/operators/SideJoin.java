@@ -32,6 +32,10 @@ final class SideJoin implements MatchOperator.Watch {
 
   private long mostReads;
   private boolean joinedBefore;
+
+  /** The one that read the side. Its rows are counted once, whoever joins them. */
+  private SideJoin builder = this;
+
   private @Nullable JoinTable table;
   private @Nullable SideKeys keys;
   private int[] slots = {};
@@ -198,8 +202,8 @@ final class SideJoin implements MatchOperator.Watch {
    */
   boolean join(Batch rows, Sink sink) {
     run.took(Shortcut.SIDE_JOIN);
-    long times = !members.countsAnywhere() ? rows.size() : joinedBefore ? 0 : 1;
-    joinedBefore = true;
+    long times = !members.countsAnywhere() ? rows.size() : builder.joinedBefore ? 0 : 1;
+    builder.joinedBefore = true;
     for (int at = 0; at < legs.size(); at++) {
       run.count(
           legs.get(at).counter(), asked[at] * times, at + 1 < legs.size() ? given[at] * times : 0);
@@ -225,11 +229,16 @@ final class SideJoin implements MatchOperator.Watch {
         });
   }
 
+  void uncount() {
+    joinedBefore = false;
+  }
+
   /** Takes over the rows of a built side, if that has the same members in the same places. */
   boolean adopt(SideJoin built) {
     if (present != built.present || !placesOf(legs).equals(placesOf(built.legs))) {
       return false;
     }
+    builder = built;
     table = built.table;
     keys = built.keys;
     slots = built.slots;

@@ -96,6 +96,11 @@ final class SideJoins {
     return null;
   }
 
+  /** Hears that the rows which its sides have counted were taken back. */
+  void uncount() {
+    built.forEach(SideJoin::uncount);
+  }
+
   void release() {
     built.forEach(SideJoin::release);
     built.clear();

@@ -28,6 +28,19 @@ final class Difference {
   private static final int MOST_ANCHORS = 1 << 17;
   private static final int MOST_ROWS = 1 << 19;
 
+  /** The work that each version may always take, however cheap the fills were. */
+  private static final long LEAST_WORTH_NANOS = 100_000_000;
+
+  /** Two versions are read, and a run may take twice as long as its work counts for. */
+  private static final int PATIENCE_PARTS = 4;
+
+  /** The difference takes more work than a request should wait for. */
+  static final class TooSlow extends RuntimeException {
+    TooSlow() {
+      super(null, null, false, false);
+    }
+  }
+
   /** Takes a row whose counts have changed by so much. */
   interface Reader {
     void accept(List<@Nullable Term> row, long[] counts);
@@ -49,6 +62,8 @@ final class Difference {
    *
    * @param worthNanos what filling the partitions took
    * @param copied whether the serving copy has both versions
+   * @param patienceNanos how long a request may be kept by it
+   * @throws TooSlow if it may be worth learning, but not within that patience
    */
   static @Nullable Difference between(
       Catalog from,
@@ -57,12 +72,15 @@ final class Difference {
       Definition definition,
       Runner model,
       long worthNanos,
-      boolean copied) {
+      boolean copied,
+      long patienceNanos) {
+    long worthwhileNanos = Math.max(worthNanos, LEAST_WORTH_NANOS);
+    long allowedNanos = Math.min(worthwhileNanos, patienceNanos / PATIENCE_PARTS);
     long millis = copied ? MOST_MILLIS : MOST_REMOTE_MILLIS;
     List<RecentChanges.Commit> commits =
         log.between(from.version(), to.version(), model.like().stores());
-    Runner before = model.forUpkeep(from, millis);
-    Runner after = model.forUpkeep(to, millis);
+    Runner before = model.forUpkeep(from, millis).within(allowedNanos / 1000.0);
+    Runner after = model.forUpkeep(to, millis).within(allowedNanos / 1000.0);
     try {
       int most = Math.clamp(worthNanos / ANCHOR_NANOS, LEAST_ANCHORS, MOST_ANCHORS);
       Set<Term> anchors =
@@ -76,6 +94,11 @@ final class Difference {
         definition.input().run(before, anchors, MOST_ROWS, row -> difference.count(row, -1));
       }
       return difference;
+    } catch (Runner.OverBudget _) {
+      if (allowedNanos < worthwhileNanos) {
+        throw new TooSlow();
+      }
+      return null;
     } catch (HindsightException _) {
       return null;
     }

@@ -1,6 +1,5 @@
 package dev.hindsight.views;
 
-import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
@@ -159,7 +158,7 @@ final class Fills {
           false);
       boolean alone = filled.keySet().containsAll(keys);
       Rows rows = alone ? lead.ownStep(() -> reading.apply(filled)) : null;
-      keep(filled, query.catalog());
+      keep(filled, query.like());
       return new Filled(filled, alone, rows);
     } catch (Runner.OverBudget _) {
       bounded(tooDear).add(missing.hashCode());
@@ -261,14 +260,14 @@ final class Fills {
       Map<List<Term>, CachedPartition> filled = new HashMap<>();
       fillMissing(
           keys, new Runner(context.engine(), query, parameters).charging(growth), filled, ahead);
-      keep(filled, query.catalog());
+      keep(filled, query);
     } catch (HindsightException _) {
       failed(missing, Fiber.computingNanos() - start);
     }
   }
 
-  private void keep(Map<List<Term>, CachedPartition> filled, Catalog filledAt) {
-    maintenance.keep(filled, filledAt);
+  private void keep(Map<List<Term>, CachedPartition> filled, Query query) {
+    maintenance.keep(filled, query);
     filled.keySet().forEach(key -> wanted.remove(key.hashCode()));
   }
 

@@ -39,6 +39,11 @@ record Runner(
     return new Runner(engine, like, parameters, budgetMicros, growth);
   }
 
+  /** The same with a budget of work for each run. */
+  Runner within(double micros) {
+    return new Runner(engine, like, parameters, micros, charged);
+  }
+
   Growth growth() {
     return requireNonNull(charged);
   }

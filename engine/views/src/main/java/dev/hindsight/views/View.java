@@ -66,7 +66,7 @@ final class View {
     return filled.suffice()
         ? filled.rows()
         : maintenance.readAt(
-            query.catalog(),
+            query.like(),
             keys.getFirst(),
             () -> read(keys, partitions.byKey(), filled.partitions(), query));
   }

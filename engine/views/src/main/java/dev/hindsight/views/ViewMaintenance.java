@@ -6,12 +6,14 @@ import dev.hindsight.core.Time;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.wire.Fiber;
+import io.netty.util.concurrent.EventExecutor;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ final class ViewMaintenance {
   private final Balance balance;
   private final FiberMutex fiberMutex = new FiberMutex();
   private final AtomicReference<List<Emptied>> emptied = new AtomicReference<>(List.of());
+  private final AtomicBoolean isCatchingUp = new AtomicBoolean();
   private volatile Catalog at;
   private volatile long movedAtNanos = Time.nanos();
 
@@ -74,29 +77,55 @@ final class ViewMaintenance {
     return model.forUpkeep(log.latest(), millis);
   }
 
-  /** Reads at a version. Null if the view cannot be there, or not soon enough for a partition. */
-  @Nullable Rows readAt(Catalog version, List<Term> key, Supplier<@Nullable Rows> reading) {
-    return fiberMutex.take(
-        patienceNanos(partitions.byKey().get(key)), () -> moveTo(version) ? reading.get() : null);
+  /** Reads at a query's version. Null if the view cannot be there, or not soon enough. */
+  @Nullable Rows readAt(Query query, List<Term> key, Supplier<@Nullable Rows> reading) {
+    if (isCatchingUp.get()) {
+      return null;
+    }
+    long patience = patienceNanos(query, partitions.byKey().get(key));
+    try {
+      return fiberMutex.take(
+          patience, () -> moveTo(query.catalog(), patience) ? reading.get() : null);
+    } catch (Difference.TooSlow _) {
+      keepUpLater();
+      return null;
+    }
   }
 
-  private static long patienceNanos(@Nullable CachedPartition needed) {
-    return LEAST_PATIENCE_NANOS + (needed == null ? 0 : PATIENCE_RUNS * needed.fillNanos);
+  /** A query that gives up must still have the time to run by itself. */
+  private static long patienceNanos(Query query, @Nullable CachedPartition needed) {
+    return Math.min(
+        LEAST_PATIENCE_NANOS + (needed == null ? 0 : PATIENCE_RUNS * needed.fillNanos),
+        TimeUnit.MILLISECONDS.toNanos(query.deadline().remainingMillis()) / 2);
   }
 
-  /** Takes in new partitions. After a long fill they do most of their catching up out of turn. */
-  void keep(Map<List<Term>, CachedPartition> filled, Catalog filledAt) {
+  /**
+   * Takes in the partitions that a query has filled. After a long fill they do most of their
+   * catching up out of turn.
+   */
+  void keep(Map<List<Term>, CachedPartition> filled, Query query) {
+    long patience = patienceNanos(query, filled.values().stream().findAny().orElse(null));
+    try {
+      keep(filled, query.catalog(), patience);
+    } catch (Difference.TooSlow _) {
+      keepUpLater();
+    }
+  }
+
+  private void keep(Map<List<Term>, CachedPartition> filled, Catalog filledAt, long patience) {
     Catalog ahead = at;
     boolean behind = ahead.version() > filledAt.version();
-    if (behind && !bring(filled, filledAt, ahead)) {
+    if (behind && !bring(filled, filledAt, ahead, patience)) {
       return;
     }
     Catalog reached = behind ? ahead : filledAt;
     var _ =
         fiberMutex.take(
-            patienceNanos(filled.values().stream().findAny().orElse(null)),
+            patience,
             () -> {
-              if (at.version() > reached.version() ? bring(filled, reached, at) : moveTo(reached)) {
+              if (at.version() > reached.version()
+                  ? bring(filled, reached, at, patience)
+                  : moveTo(reached, patience)) {
                 filled.values().forEach(partitions::keep);
               }
               return true;
@@ -106,18 +135,36 @@ final class ViewMaintenance {
   /** Brings it up to date if no query has for so long: its version must stay readable. */
   void keepUp(long idleNanos) {
     if (Time.nanos() - movedAtNanos >= idleNanos && fiberMutex.isFree()) {
-      var _ = fiberMutex.take(LEAST_PATIENCE_NANOS, () -> moveTo(log.latest()));
+      var _ = fiberMutex.take(LEAST_PATIENCE_NANOS, () -> moveTo(log.latest(), Long.MAX_VALUE));
+    }
+  }
+
+  /** Has a fiber of its own do the upkeep that was too much for a query. */
+  private void keepUpLater() {
+    EventExecutor loop = Fiber.currentLoop();
+    if (loop != null && isCatchingUp.compareAndSet(false, true)) {
+      var _ =
+          Fiber.start(
+              loop,
+              () -> {
+                try {
+                  return fiberMutex.take(Long.MAX_VALUE, () -> moveTo(log.latest(), Long.MAX_VALUE))
+                      != null;
+                } finally {
+                  isCatchingUp.set(false);
+                }
+              });
     }
   }
 
   /** Says whether it is now at that version. What cannot be brought forward is dropped. */
-  private boolean moveTo(Catalog target) {
+  private boolean moveTo(Catalog target, long patienceNanos) {
     if (at.version() - target.version() > MOST_VERSIONS_BACK) {
       return false;
     }
     if (target.version() != at.version()
         && !partitions.byKey().isEmpty()
-        && !bring(partitions.byKey(), at, target)) {
+        && !bring(partitions.byKey(), at, target, patienceNanos)) {
       if (target.version() < at.version()) {
         return false;
       }
@@ -160,7 +207,8 @@ final class ViewMaintenance {
    * Takes some partitions from one version to another, or says false. They are then as they were,
    * or dropped.
    */
-  private boolean bring(Map<List<Term>, CachedPartition> some, Catalog from, Catalog to) {
+  private boolean bring(
+      Map<List<Term>, CachedPartition> some, Catalog from, Catalog to, long patienceNanos) {
     long start = Fiber.computingNanos();
     long worthNanos =
         Math.max(
@@ -175,7 +223,8 @@ final class ViewMaintenance {
               definition,
               model.charging(growth),
               worthNanos,
-              isCopied(from) && isCopied(to));
+              isCopied(from) && isCopied(to),
+              patienceNanos);
       return difference != null && tryApply(difference, some, growth);
     } finally {
       balance.keptUp(Fiber.computingNanos() - start);

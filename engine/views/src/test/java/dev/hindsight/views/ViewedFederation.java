@@ -50,6 +50,9 @@ final class ViewedFederation implements AutoCloseable {
   /** What each look at an older version is charged. Upkeep takes such looks; a plain run none. */
   volatile long olderVersionNanos;
 
+  /** What each look at any version is charged. */
+  volatile long readNanos;
+
   /** The pace of the fiber that last read the copy. */
   volatile @Nullable Pace readerPace;
 
@@ -67,6 +70,9 @@ final class ViewedFederation implements AutoCloseable {
     copy =
         at -> {
           readerPace = Fiber.pace();
+          if (readNanos > 0) {
+            Fiber.charge(readNanos);
+          }
           if (at.version() >= stores.catalog().version()) {
             return whole.at(at);
           }
@@ -148,6 +154,10 @@ final class ViewedFederation implements AutoCloseable {
         lines(answer, ordered),
         () -> text + " at " + at.version() + " of stores " + mask);
     return answer;
+  }
+
+  long entriesRead() {
+    return engine.metrics().get("hindsight_work_entries_total").longValue();
   }
 
   long metric(String name) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -49,6 +50,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 final class ViewsTest {
   private static final String COUNT = "SELECT (COUNT(*) AS ?n) { ?r :drug :d }";
+
+  private static final String DOSES =
+      "SELECT (COUNT(*) AS ?n) { :d%d :meets ?o . ?o :dose ?a, ?b FILTER(?a < ?b) }";
 
   private static final String FILL_SECONDS = "hindsight_view_work_seconds_total{work=\"fill\"}";
 
@@ -76,6 +80,47 @@ final class ViewsTest {
     assertEquals(rowOf(Term.integer(1)), kept(COUNT));
     delete(quad(1, "r", "drug", iri("d")));
     assertEquals(rowOf(Term.integer(0)), kept(COUNT));
+  }
+
+  @Test
+  void upkeepThatCostsFarMoreThanTheFillsIsGivenUp() {
+    keepBesideAHub(9000);
+    insert(quad(0, "hub", "dose", Term.integer(-1)));
+    long before = federation.entriesRead();
+    federation.ask(DOSES.formatted(0));
+    long read = federation.entriesRead() - before;
+    assertTrue(
+        read < 60_000_000, "it read " + read + " entries, where the hub has 81 million pairs");
+  }
+
+  /** Keeps a view of cheap partitions. Only a constant that nobody asks for leads to the hub. */
+  private void keepBesideAHub(int doses) {
+    insert(quad(0, "d0", "meets", iri("rare")));
+    insert(quad(0, "d1", "meets", iri("rare")));
+    insert(quad(0, "other", "meets", iri("hub")));
+    federation.write(
+        0,
+        IntStream.range(0, doses).mapToObj(i -> quad(0, "hub", "dose", Term.integer(i))).toList(),
+        true,
+        true);
+    List.of(1, 2, 3).forEach(drug -> federation.ask(DOSES.formatted(drug)));
+    keep(DOSES.formatted(0));
+  }
+
+  @Test
+  void upkeepThatIsWorthItButTooLongForAQueryGoesOnWithoutIt() {
+    keepBesideAHub(2500);
+    // One partition takes a minute to fill.
+    federation.readNanos = TimeUnit.MINUTES.toNanos(1);
+    federation.ask(DOSES.formatted(4));
+    federation.readNanos = 0;
+    insert(quad(0, "hub", "dose", Term.integer(-1)));
+    long fills = federation.metric("view_fills_total");
+    assertFalse(federation.ask(DOSES.formatted(0)).fromView());
+    while (!federation.ask(DOSES.formatted(0)).fromView()) {
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+    }
+    assertEquals(fills, federation.metric("view_fills_total"));
   }
 
   @Test

@@ -3,6 +3,9 @@ package dev.hindsight.query.plan;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Term;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 
 /**
@@ -37,6 +40,30 @@ public record Choices(List<List<Move>> blocks, double costMicros, int blindRows,
 
   public Choices withUnmerged(long mask) {
     return new Choices(blocks, costMicros, blindRows, mask);
+  }
+
+  /** For each block, the numbers of its items in their order. */
+  public List<List<Integer>> items() {
+    return blocks.stream()
+        .map(moves -> moves.stream().map(move -> move.step.item()).toList())
+        .toList();
+  }
+
+  /** These choices with some items of a block, in this order, in the places that they hold. */
+  public Choices inOrder(List<Integer> items) {
+    List<List<Move>> reordered = new ArrayList<>();
+    for (List<Move> moves : blocks) {
+      Iterator<Move> next =
+          moves.stream()
+              .filter(move -> items.contains(move.step.item()))
+              .sorted(Comparator.comparingInt(move -> items.indexOf(move.step.item())))
+              .iterator();
+      reordered.add(
+          moves.stream()
+              .map(move -> items.contains(move.step.item()) ? next.next() : move)
+              .toList());
+    }
+    return new Choices(List.copyOf(reordered), costMicros, blindRows, unmerged);
   }
 
   /** Which bound ends of a pattern go to the stores. The others are joined at the gateway. */

@@ -238,12 +238,7 @@ final class CostModel {
   private Effect effect(Item item, Choices.Method method, RowEstimate estimate) {
     double rows = Math.max(estimate.rows(), Double.MIN_NORMAL);
     return switch (item.operation()) {
-      case Pattern pattern ->
-          new Effect(
-              cardinalities.fanOut(item, pattern, estimate, estimate.possible()),
-              0,
-              true,
-              List.of());
+      case Pattern pattern -> new Effect(matches(item, pattern, estimate), 0, true, List.of());
       case Operation.Walk walk -> walk(walk, method, estimate);
       case Operation.Search search -> search(search, item, estimate);
       case Operation.Test(var condition) ->
@@ -330,6 +325,33 @@ final class CostModel {
       case Operation.Service _ ->
           new Effect(joined(item, estimate, UNKNOWN_ROWS), 0, true, List.of());
     };
+  }
+
+  /** A row that lacks one of a pattern's variables matches every value of it. */
+  private double matches(Item item, Pattern pattern, RowEstimate estimate) {
+    double matches = cardinalities.fanOut(item, pattern, estimate, estimate.possible());
+    for (int slot :
+        pattern.variables().and(estimate.possible()).minus(estimate.certain()).toArray()) {
+      double unbound = estimate.origin(slot).unbound();
+      if (unbound > 0) {
+        Slots others = estimate.possible().minus(Slots.NONE.with(slot));
+        matches += unbound * (cardinalities.fanOut(item, pattern, estimate, others) - matches);
+      }
+    }
+    return matches;
+  }
+
+  /** The share of a UNION's rows that come from branches without a variable. */
+  private static double unboundShare(Item item, Effect effect, int slot) {
+    if (!(item.operation() instanceof Operation.Union) || !(effect.fanOut > 0)) {
+      return 0;
+    }
+    double without = 0;
+    for (PartialPlan branch : effect.nested) {
+      RowEstimate rows = branch.estimate();
+      without += fanOut(branch) * (rows.possible().has(slot) ? rows.origin(slot).unbound() : 1);
+    }
+    return Math.min(1, without / effect.fanOut);
   }
 
   private Effect walk(Operation.Walk walk, Choices.Method method, RowEstimate estimate) {
@@ -435,7 +457,8 @@ final class CostModel {
               new RowEstimate.Origin(
                   after.rows(),
                   inner == null ? 1 : inner.domain(),
-                  inner == null ? step.signature() : inner.signature()));
+                  inner == null ? step.signature() : inner.signature(),
+                  unboundShare(item, effect, slot)));
     }
     return estimate;
   }

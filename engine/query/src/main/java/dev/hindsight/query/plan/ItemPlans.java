@@ -52,9 +52,7 @@ final class ItemPlans {
         if (!builder.isInFragment()) {
           builder.readLocally(pattern);
         }
-        yield pattern.match(
-            demand.distinct()
-                && !demand.live().meets(item.variables().possible().minus(bound.certain())));
+        yield pattern.match(addsNothing(item, bound, demand));
       }
       case Operation.Walk walk -> {
         if (walk.closure().transitive()) {
@@ -79,6 +77,9 @@ final class ItemPlans {
         }
         yield bind;
       }
+      // It can drop no row, and nothing reads what it adds or counts the repeats that it makes.
+      case Operation.Extension _ when item.repeatable() && addsNothing(item, bound, demand) ->
+          new Plan.Sequence(List.of());
       case Operation.Extension(Block right) ->
           new Plan.LeftJoin(builder.block(right, many, all), builder.freshSlot());
       case Operation.Exists(Block pattern, int mark, var keep) -> {
@@ -131,6 +132,12 @@ final class ItemPlans {
       case Operation.ForEach(int slot, int parameter, Block body) ->
           new Plan.ForEach(slot, parameter, builder.block(body, many, all));
     };
+  }
+
+  /** Whether all that the item could make of one row looks alike to the rest of the plan. */
+  private static boolean addsNothing(Item item, Bound bound, RowDemand demand) {
+    return demand.distinct()
+        && !demand.live().meets(item.variables().possible().minus(bound.certain()));
   }
 
   /** The edges of a path search, for rows that bind one of their ends. */

@@ -19,8 +19,13 @@ record RowEstimate(double rows, Slots certain, Slots possible, @Nullable Origin[
    * @param distinct how many there are in the flow
    * @param domain from how many they were drawn
    * @param signature what bound them
+   * @param unbound the share of rows that are known to lack it, unless it has become certain since
    */
-  record Origin(double distinct, double domain, long signature) {}
+  record Origin(double distinct, double domain, long signature, double unbound) {
+    Origin(double distinct, double domain, long signature) {
+      this(distinct, domain, signature, 0);
+    }
+  }
 
   static RowEstimate unit(int slots) {
     @Nullable Origin[][] pages = new Origin[Math.ceilDiv(slots, PAGE)][];

@@ -5,6 +5,7 @@ import static dev.hindsight.query.run.Federation.ENTRY_MICROS;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Refusal;
+import dev.hindsight.operators.StepClock;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.RunStats;
@@ -280,7 +281,16 @@ final class Race implements ListWatch {
         Math.min(
             MOST_MICROS - first.work().micros(),
             PLAIN_MICROS + STEPS * ENTRY_MICROS * detourBudget.longest);
+    StepClock clock = sink.clock();
+    if (clock != null) {
+      clock.forgetJoins();
+    }
     RunStats stats = engine.run(query, other, new Budget(micros, _ -> 0), sink, detourBudget);
+    if (clock != null && stats.finished()) {
+      clock.detoured(other.choices().items());
+    } else if (clock != null) {
+      clock.forgetJoins();
+    }
     first.absorb(stats);
     return stats;
   }

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -370,6 +371,56 @@ class ProductsTest {
       """)
   void aCycleThroughAHubIsClosedFromItsShortSide(String pattern, int rows) {
     assertWork("SELECT * { " + pattern + " }", rows, 100 * ITEMS);
+  }
+
+  @Test
+  void anOptionalThatIsAProductForOneBranchOfAUnionWaitsForTheFilters(@TempDir Path folder) {
+    try (TestFederation reports = new TestFederation(folder, 1)) {
+      List<Quad> quads = new ArrayList<>();
+      for (int i = 0; i < ITEMS; i++) {
+        quads.add(quad("r" + i, "event", iri("e" + i)));
+        quads.add(quad("r" + i, "drug", iri("d" + i)));
+        quads.add(quad("d" + i, "name", Term.string("drug " + i)));
+        for (int tag = 0; tag < 3; tag++) {
+          quads.add(quad("r" + i, "tag", Term.string(tag + "-" + i)));
+        }
+      }
+      reports.insert(0, quads);
+      long many = 100L * ITEMS;
+      Degrees unique = new Degrees(many, (double) many, Map.of());
+      Stream.of("event", "drug", "name")
+          .forEach(name -> reports.count(0, iri(name), new Counts(many, unique, unique)));
+      Degrees threeEach = new Degrees(many, 9.0 * many, Map.of());
+      reports.count(0, iri("tag"), new Counts(3 * many, threeEach, threeEach));
+      String text =
+          """
+          SELECT * { { ?r :event ?e } UNION { ?r :drug ?d } OPTIONAL { ?d :name ?n }
+            ?r :tag ?t FILTER(STRLEN(?t) < 3) }""";
+      Query query = query(reports, text).on(reports.copy(Coverage.ALL));
+      long work = sum(work(reports, query, ShapeClass.ON_COPY, 0));
+      assertTrue(work < 100 * ITEMS, "it took " + work);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DISTINCT ?s { ?s :mass ?m OPTIONAL { ?t :mass ?n FILTER(?n < 0 && ?t != ?s) } }",
+        "DISTINCT ?s { ?s :mass ?m OPTIONAL { ?t :mass ?n FILTER(?n + ?m < 0) } }",
+        "?s (MAX(?m) AS ?most) { ?s :mass ?m LATERAL { OPTIONAL { ?t :mass ?n FILTER(?n + ?m < 0) } } } GROUP BY ?s"
+      })
+  void anOptionalThatNothingReadsOrCountsIsNotRun(String select) {
+    assertWork("SELECT " + select, ITEMS, 100 * ITEMS);
+  }
+
+  @Test
+  void existsOnACopySkipsTheObjectsThatItsFilterDrops() {
+    String text =
+        "SELECT * { ?s :mass ?m FILTER NOT EXISTS { ?c :under ?t FILTER(isBlank(?t) && ?c != ?s) } }";
+    spread.settleCopy();
+    Query query = query(spread, text).on(spread.copy(Coverage.ALL));
+    long work = sum(work(spread, query, ShapeClass.ON_COPY, ITEMS));
+    assertTrue(work < 100 * ITEMS, "it took " + work);
   }
 
   private static void assertWork(String text, int rows, long most) {

@@ -41,12 +41,20 @@ final class AnswerTag {
     factor = ordered ? ODD : 1;
   }
 
-  /** Whether the query itself, and not just a subquery, has ORDER BY. Its ties are broken. */
+  /**
+   * Whether the rows come in the order of an ORDER BY, whose ties are broken. That of a subquery
+   * counts if its rows are only filtered, extended or cut on their way out. A join has no order.
+   */
   static boolean isOrdered(ParsedQuery query) {
     Algebra top = query.shape().root();
-    top = top instanceof Algebra.Window window ? window.input() : top;
-    top = top instanceof Algebra.Distinct distinct ? distinct.input() : top;
-    top = top instanceof Algebra.Project project ? project.input() : top;
+    while (top instanceof Algebra.Window
+        || top instanceof Algebra.Distinct
+        || top instanceof Algebra.Project
+        || top instanceof Algebra.Filter
+        || top instanceof Algebra.Extend
+        || top instanceof Algebra.Minus) {
+      top = top.operands().getFirst();
+    }
     return top instanceof Algebra.Order && query.form() == ParsedQuery.Form.SELECT;
   }
 

@@ -115,9 +115,16 @@ class ConditionalReadsTest {
     assertNotEquals(tag, tagOf.apply("{ VALUES ?o { 1 2 4 } }"));
     assertNotEquals(tag, tagOf.apply("{ VALUES ?o { 1 2 } }"));
     String ranked = "{ VALUES (?o ?rank) { (1 %d) (2 2) } } ORDER BY ?rank";
-    assertEquals(
-        head.startsWith("CONSTRUCT"),
-        tagOf.apply(ranked.formatted(1)).equals(tagOf.apply(ranked.formatted(3))));
+    for (String around :
+        List.of(
+            "%s",
+            "{ SELECT ?o %s }", "{ { SELECT ?o %s LIMIT 5 } FILTER(?o > 0) BIND(1 AS ?n) }")) {
+      String text = around.formatted(ranked);
+      assertEquals(
+          head.startsWith("CONSTRUCT"),
+          tagOf.apply(text.formatted(1)).equals(tagOf.apply(text.formatted(3))),
+          text);
+    }
   }
 
   @Test
