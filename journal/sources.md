@@ -39,3 +39,15 @@ A Fuseki with `--timeout` of 1.5 s answered the count with 503, and with 3 s it 
 ## On the drug data
 
 Three nodes with TLS on four busy cores followed 788,067 triples in a Fuseki and 502,409 in a Virtuoso, twice, the second time at 280fe0100. All 90 known answers held. A change of 100 triples gave one write of 200 rows, in about 15 s. When the refreshing gateway was killed, another had committed the same 200 rows 20 and 21 s later. A refresh also succeeded beside a paused node. [The fault runs](bugs/fault-seeds-not-yet-traced.md#seeds-6801-and-6802-with-sources-and-named-queries) missed their time limits.
+
+## Only the whole source
+
+A refresh deletes what it did not read, so every doubt about an answer must stop it. But a refusal of an ordinary source is a bug too. Each doubt therefore has a test that ordinary sources pass.
+
+| Doubt | Refused | Still read |
+|---|---|---|
+| A redirect to another server | One that a stranger gets too | A link that the credential has earned |
+| A file of a zip with no syntax | One that may hold statements | A licence, which the `note` names |
+| A graph that Virtuoso has made | By a refresh always, since its doubles are cut too | By `LOAD`, below the limit |
+
+The `note` travels in the status's field for a failure, which release 0.6.0 shows only while failures are counted. So no message or file changed its format.

@@ -10,15 +10,17 @@ function replica({ node, voter, serving, lag }) {
   return lag > 0 ? chip(`${name}: ${count(lag)} behind`, "pinned") : chip(name, "good", "up to date");
 }
 
-function health(store) {
+function health(store, sources) {
   if (!store.readable) return chip("unreachable", "bad");
+  if (sources.some((source) => source.store === store.name && source.tooOld))
+    return chip("too old", "bad", "Its source has not been refreshed within its greatest age, so queries that need it fail.");
   return store.writable ? chip("serving", "good") : chip("read only", "pinned");
 }
 
-function storeCard({ version, stores }) {
+function storeCard([{ version, stores }, sources]) {
   const rows = stores.flatMap((store) =>
     store.shards.map((shard, index) => [
-      ...(index === 0 ? [html("strong", {}, store.name), health(store), count(store.graphs.length)] : ["", "", ""]),
+      ...(index === 0 ? [html("strong", {}, store.name), health(store, sources), count(store.graphs.length)] : ["", "", ""]),
       shard.name,
       count(shard.lastCommit),
       shard.replicas.map(replica),
@@ -43,6 +45,6 @@ async function nodeCard(failure) {
 }
 
 export async function storesPage() {
-  const content = await json("stores").then(storeCard, nodeCard);
+  const content = await Promise.all([json("stores"), json("sources").catch(() => [])]).then(storeCard, nodeCard);
   return () => show(byId("stores"), content);
 }

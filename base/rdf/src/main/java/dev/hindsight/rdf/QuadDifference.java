@@ -10,8 +10,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
@@ -66,6 +68,9 @@ public final class QuadDifference implements AutoCloseable {
   private final long mostTableBytes;
   private final List<QuadPartitions> stored = new ArrayList<>();
   private long unmatchedQuads;
+
+  /** Null unless the draining that is under way, or the last one, counts triples. */
+  private @Nullable Map<Term, Long> wantedTriples;
 
   /**
    * @param threads so many may give the wanted quads
@@ -153,6 +158,14 @@ public final class QuadDifference implements AutoCloseable {
         && stored.stream().anyMatch(QuadPartitions::hasBlanks);
   }
 
+  /**
+   * How many wanted triples each predicate has, by the last {@link #drain}. It is null if all quads
+   * are in one graph, since each quad of the difference is then a triple more or less.
+   */
+  public @Nullable Map<Term, Long> wantedTriples() {
+    return wantedTriples;
+  }
+
   /** How many wanted quads the last draining gave new blank nodes for lack of memory. */
   public long unmatchedQuads() {
     return unmatchedQuads;
@@ -183,6 +196,10 @@ public final class QuadDifference implements AutoCloseable {
 
   private Counts drain(List<Sinks> sinks, boolean whole, Executor threads, Runnable check) {
     unmatchedQuads = 0;
+    boolean counts =
+        !whole
+            && QuadPartitions.spanGraphs(Stream.concat(wanted.stream(), stored.stream()).toList());
+    wantedTriples = counts ? new ConcurrentHashMap<>() : null;
     if (!mayMatchBlanks()) {
       return run(sinks, whole, threads, check);
     }
@@ -261,6 +278,9 @@ public final class QuadDifference implements AutoCloseable {
         check.run();
         counts = counts.plus(join.compare(index));
       }
+      if (wantedTriples != null) {
+        join.census.addTo(wantedTriples);
+      }
       return counts;
     } finally {
       next.set(QuadPartitions.COUNT);
@@ -318,6 +338,7 @@ public final class QuadDifference implements AutoCloseable {
     private final Sinks sinks;
     private final boolean whole;
     private final long tableBytes;
+    private final TripleCensus census = new TripleCensus();
     private final QuadRows rows = new QuadRows();
     private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
     private long bufferBytes;
@@ -344,7 +365,8 @@ public final class QuadDifference implements AutoCloseable {
       Counts counts = Counts.NONE;
       for (int pass = 0; pass < passes; pass++) {
         // A row has the length of each term too, and parts are not quite equal.
-        long textBytes = (bytes + 5 * quads) / passes * 33 / 32 + bufferBytes / 3;
+        long textBytes =
+            (bytes + 5 * quads) / passes * 33 / 32 + (passes > 1 ? bufferBytes / 3 : 0);
         if (bufferBytes > 0) {
           // A thread that waits for room holds none, so that others can go on.
           memory.resize(0);
@@ -366,6 +388,9 @@ public final class QuadDifference implements AutoCloseable {
           bytes -> memory.resizePatiently(bufferBytes + table.bytesHeld() + bytes);
       wanted.forEach(each -> each.read(index, new Interning(table, growing, pass, passes, null)));
       int wantedRows = table.size();
+      if (wantedTriples != null) {
+        census.add(table, wantedRows);
+      }
       // Quads that are only stored join the table, so that each is deleted once.
       BitSet found = new BitSet(wantedRows + 1);
       stored.forEach(each -> each.read(index, new Interning(table, growing, pass, passes, found)));

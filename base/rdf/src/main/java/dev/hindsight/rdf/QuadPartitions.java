@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -85,14 +87,22 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
   private final Path scratch;
   private final @Nullable Partition[] partitions = new Partition[COUNT];
   private final MemoryAccount.Holding memory = MemoryAccount.PROCESS.open();
+  private final ScratchRoom disk;
   private @Nullable RandomFile file;
   private long fileBytes;
   private long heldBytes;
   private long quads;
   private boolean hasBlanks;
+  private @Nullable Slice firstGraph;
+  private boolean hasOtherGraph;
 
   QuadPartitions(Path scratch) {
+    this(scratch, scratch.toFile()::getUsableSpace);
+  }
+
+  QuadPartitions(Path scratch, LongSupplier freeBytes) {
     this.scratch = scratch;
+    disk = new ScratchRoom(freeBytes);
   }
 
   /** The graph must be given. */
@@ -122,6 +132,7 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
     partition.add(1, predicate);
     partition.add(2, object);
     partition.add(3, graph);
+    hasOtherGraph = hasOtherGraph || !isFirst(graph);
     partition.quads++;
     quads++;
     hasBlanks |= BlankComponents.concerns(subject, object, graph);
@@ -135,12 +146,31 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
     }
   }
 
+  private boolean isFirst(Slice graph) {
+    if (firstGraph == null) {
+      firstGraph = new Slice().set(graph.toTerm());
+    }
+    return Slice.compare(firstGraph, graph) == 0;
+  }
+
+  /** Whether the quads of some of these are in different graphs. */
+  static boolean spanGraphs(List<QuadPartitions> all) {
+    return all.stream().anyMatch(each -> each.hasOtherGraph)
+        || all.stream()
+                .flatMap(each -> Stream.ofNullable(each.firstGraph))
+                .map(Slice::toTerm)
+                .distinct()
+                .count()
+            > 1;
+  }
+
   private void write(Partition partition) {
     Encoder held = partition.held;
     try {
       if (file == null) {
         file = RandomFile.temporary(Files.createDirectories(scratch), "quads-");
       }
+      disk.require(fileBytes + held.size());
       file.write(fileBytes, held.array(), 0, held.size());
     } catch (IOException failure) {
       throw LastRows.diskFailed(failure);
@@ -274,6 +304,7 @@ final class QuadPartitions implements QuadSink, AutoCloseable {
   @Override
   public void close() {
     memory.close();
+    disk.close();
     IOUtils.closeQuietly(file);
   }
 }

@@ -2,11 +2,16 @@ package dev.hindsight.rdf;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
+import dev.hindsight.core.ErrorCode;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
 import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +28,7 @@ import java.util.stream.Stream;
 import org.apache.jena.graph.Graph;
 import org.apache.jena.graph.GraphMemFactory;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +93,39 @@ class QuadDifferenceTest {
             wanted.size(), without(stored, wanted).size(), without(wanted, stored).size()),
         counts);
     assertEquals(counts.deleted() + counts.added(), deleted.size() + added.size());
+  }
+
+  @Test
+  void scratchFilesLeaveHalfOfTheDisk() {
+    Quad quad = new Quad(LINK, LINK, Term.string("x".repeat(1 << 20)), GRAPH);
+    long[] written = {0};
+    try (QuadPartitions file = new QuadPartitions(scratch, () -> (40L << 20) - written[0])) {
+      Executable filling =
+          () -> {
+            for (; written[0] < 25 << 20; written[0] += 1 << 20) {
+              give(quad, file);
+            }
+          };
+      assertEquals(ErrorCode.MEMORY_LIMIT, assertThrows(HindsightException.class, filling).code());
+    }
+  }
+
+  @Test
+  void allThatReadingLongQuadsAllocatesIsBooked() {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long booked = 0;
+    try (QuadPartitions file = new QuadPartitions(scratch)) {
+      for (int at = 0; at < 4; at++) {
+        give(new Quad(LINK, LINK, Term.string("x".repeat((4 + at) << 20)), GRAPH), file);
+      }
+      long before = threads.getCurrentThreadAllocatedBytes();
+      for (int index = 0; index < QuadPartitions.COUNT; index++) {
+        booked += file.bytesToRead(index);
+        file.read(index, (_, _, _) -> {});
+      }
+      long allocated = threads.getCurrentThreadAllocatedBytes() - before;
+      assertTrue(allocated < booked + (2 << 20), allocated + " for " + booked);
+    }
   }
 
   private static Set<Quad> without(Collection<Quad> all, Collection<Quad> others) {

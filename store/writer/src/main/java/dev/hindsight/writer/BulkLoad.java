@@ -51,6 +51,7 @@ public final class BulkLoad {
       new CopyOnWriteArrayList<>();
   private final AtomicBoolean ending = new AtomicBoolean();
   private volatile boolean over;
+  private volatile @Nullable Map<Term, Long> triplesLeft;
   private volatile Consumer<SplitWrite> marking = _ -> {};
   private volatile @Nullable Consumer<SplitWrite> finished;
 
@@ -203,7 +204,7 @@ public final class BulkLoad {
   private Consumer<SplitWrite> finish() {
     Map<LoadContents.Side, LoadStatistics> statistics = segments.finish();
     graphs.settle(committer.catalogs().latest());
-    LoadContents contents = new LoadContents(statistics, graphs, announced);
+    LoadContents contents = new LoadContents(statistics, graphs, announced, triplesLeft);
     declare(contents);
     Map<Integer, Long> quads = new HashMap<>();
     statistics.forEach((side, held) -> quads.merge(side.store(), held.quads(), Long::sum));
@@ -226,6 +227,14 @@ public final class BulkLoad {
    */
   public void replaces(int store, Term graph) {
     marking = split -> split.replaces(store, graph);
+  }
+
+  /**
+   * Says how many triples of each predicate its one store will have. Its own quads do not tell, if
+   * other graphs have the same triples.
+   */
+  public void leaves(Map<Term, Long> triples) {
+    triplesLeft = triples;
   }
 
   /** Adds to the record of each try to commit, or fails the load by throwing. */

@@ -14,11 +14,13 @@ import dev.hindsight.storage.LoadStatistics;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a load's segments hold, as the ledger is told of it. No record grows with the load.
@@ -57,10 +59,18 @@ final class LoadContents {
   private final AnnouncedGraphs announced;
   private final boolean wide;
 
+  /** By predicate, the triples that its store will have, if that is known. */
+  private final @Nullable Map<Term, Long> triplesLeft;
+
   /** Whether namespaces are left out, since a catalog that is nearly full has no room for them. */
   private boolean terse;
 
-  LoadContents(Map<Side, LoadStatistics> statistics, LoadGraphs routed, AnnouncedGraphs announced) {
+  LoadContents(
+      Map<Side, LoadStatistics> statistics,
+      LoadGraphs routed,
+      AnnouncedGraphs announced,
+      @Nullable Map<Term, Long> triplesLeft) {
+    this.triplesLeft = triplesLeft;
     this.announced = announced;
     graphs = routed.names();
     sides = Set.copyOf(statistics.keySet());
@@ -173,6 +183,7 @@ final class LoadContents {
     long share = (Catalog.MAX_CONTENT_BYTES - withNames(catalog).contentBytes()) / 4;
     long forCounts = Math.min(COUNTS_BYTES, share);
     long forHeavyTerms = Math.min(HEAVY_TERMS_BYTES, share);
+    Set<Term> recounted = new HashSet<>();
     for (Predicate predicate : predicates) {
       forCounts -= Catalog.bytes(predicate.name) + BYTES_PER_COUNT;
       if (wide && forCounts < 0) {
@@ -181,6 +192,16 @@ final class LoadContents {
       int store = predicate.side.store;
       var own = predicate.statistics;
       record.deleteMany(store, predicate.name, predicate.side.deleting ? own.triples() : 0);
+      if (triplesLeft != null && forCounts >= 0) {
+        // It undoes what these quads count for, and sets the count instead.
+        record.recount(
+            store, predicate.name, predicate.side.deleting ? own.triples() : -own.triples());
+        if (recounted.add(predicate.name)) {
+          long before = catalog.counts(store, predicate.name).triples();
+          record.recount(
+              store, predicate.name, triplesLeft.getOrDefault(predicate.name, 0L) - before);
+        }
+      }
       if (!predicate.side.deleting) {
         declare(record, predicate);
         forHeavyTerms -=

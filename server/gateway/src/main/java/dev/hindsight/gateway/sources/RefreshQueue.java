@@ -43,9 +43,6 @@ final class RefreshQueue {
   private final ToLongFunction<Catalog> confined;
   private final String self;
 
-  /** By store, the source under which a commit was sent whose outcome is not known. */
-  private final Map<String, Source> unsettled = new ConcurrentHashMap<>();
-
   /** By store, in the order in which they were asked for. */
   private final Map<String, Asked> waiting = new LinkedHashMap<>();
 
@@ -106,7 +103,7 @@ final class RefreshQueue {
   }
 
   private Map<String, Object> refresh(String store, Set<Mandate> mandates) {
-    Catalog snapshot = settledSnapshot(store);
+    Catalog snapshot = Fiber.await(backend.ledger().snapshot());
     Source source = Source.of(snapshot, store);
     if (source == null || !source.gateway().equals(self)) {
       throw new Refresh.Superseded();
@@ -126,21 +123,6 @@ final class RefreshQueue {
     } finally {
       running.remove(refresh);
     }
-  }
-
-  /**
-   * A snapshot after which no earlier refresh can commit. One that is still on its way could
-   * otherwise put its data over that of a refresh which has found nothing to write.
-   */
-  private Catalog settledSnapshot(String store) {
-    Catalog snapshot = Fiber.await(backend.ledger().snapshot());
-    Source source = unsettled.get(store);
-    if (source != null && source.equals(Source.of(snapshot, store))) {
-      Fiber.await(backend.ledger().amendAtOnce(source.takeover(self, snapshot)));
-      snapshot = Fiber.await(backend.ledger().snapshot());
-    }
-    unsettled.remove(store);
-    return snapshot;
   }
 
   private StatusText textsOf(Source source, Catalog snapshot) {
@@ -172,9 +154,7 @@ final class RefreshQueue {
   private HindsightException failed(
       Source source, long sequence, HindsightException thrown, StatusText texts) {
     HindsightException failure = thrown;
-    if (thrown.code() == ErrorCode.WRITE_OUTCOME_UNKNOWN) {
-      unsettled.put(source.store(), source);
-    } else if (thrown.code() == ErrorCode.INTERNAL) {
+    if (thrown.code() == ErrorCode.INTERNAL) {
       LOG.error("The refresh of store {} failed", source.store(), thrown);
       failure = new HindsightException(thrown.code(), "an internal error; see the log of " + self);
     }

@@ -29,6 +29,7 @@ import dev.hindsight.writer.LoadInput;
 import dev.hindsight.writer.Write;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -255,7 +256,13 @@ public final class StoreDifference implements AutoCloseable {
   /** Puts the difference into a load, and marks that as a replacement. */
   public QuadDifference.Counts fill(BulkLoad load, Runnable check) {
     load.replaces(store.id(), requireNonNullElse(graph, ShardChange.EVERY_GRAPH));
-    return drain(load, COMPARING_THREADS, sinks -> quads.drain(sinks, workers, check));
+    QuadDifference.Counts counts =
+        drain(load, COMPARING_THREADS, sinks -> quads.drain(sinks, workers, check));
+    Map<Term, Long> triples = quads.wantedTriples();
+    if (triples != null) {
+      load.leaves(triples);
+    }
+    return counts;
   }
 
   /**

@@ -2,17 +2,22 @@ package dev.hindsight.gateway.sources;
 
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,9 +38,24 @@ class StatusBoardTest {
       public CompletableFuture<byte[]> call(
           String node, Service service, byte[] request, long timeoutMillis) {
         calls++;
-        return CompletableFuture.completedFuture(requireNonNull(answers.get(node)));
+        return answers.containsKey(node)
+            ? CompletableFuture.completedFuture(answers.get(node))
+            : CompletableFuture.failedFuture(new IOException("down"));
       }
     };
+  }
+
+  @Test
+  void aGatewayThatDoesNotWatchADeadOneComesToKnowOfItsSilence(@TempDir Path folder) {
+    List<String> names = IntStream.range(0, 32).mapToObj(at -> "g" + at).toList();
+    StatusBoard board = new StatusBoard(networkOf("g0"), names, folder.resolve("g0"));
+    assertFalse(board.watches("g3"));
+
+    for (int round = 0; round < 100; round++) {
+      board.lookAfter("g3").join();
+    }
+
+    assertTrue(board.lookAfter("g3").join() && board.isSilentFor("g3", Duration.ZERO));
   }
 
   @ParameterizedTest

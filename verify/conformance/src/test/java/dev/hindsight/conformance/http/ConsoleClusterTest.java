@@ -158,6 +158,21 @@ class ConsoleClusterTest extends InBrowser {
   }
 
   @Test
+  void aStoreThatIsPastItsGreatestAgeIsNotCalledServing() throws IOException {
+    try (MockSource source = new MockSource()) {
+      Client allowed = cluster.gateway(null, List.of(), List.of(source.address()));
+      String order = "{\"dump\": \"%sall.ttl\", \"maxAge\": \"1d\"}".formatted(source.address());
+      allowed.send("PUT", "/sources/a", "application/json", order).ok();
+      try {
+        browser.open(allowed.url() + "/#stores");
+        browser.awaitText("#stores", "too old");
+      } finally {
+        allowed.send("DELETE", "/sources/a").ok();
+      }
+    }
+  }
+
+  @Test
   void aTokenShowsOnlyItsOwnStores() throws IOException {
     Client guarded = cluster.gateway("the-root-token", List.of(), List.of());
     String token =

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stores that follow a real Fuseki and a real Virtuoso. */
 @Timeout(240)
@@ -165,6 +166,19 @@ class RealSourcesTest {
       assertEquals("502 SERVICE_FAILED", load(construct).problem());
       assertEquals(1, client.rows("SELECT * { GRAPH <urn:loaded> { ?s ?p ?o } }").size());
       load(construct + "LIMIT+999").ok();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void serviceGivesAllTheDigitsOfAVirtuososDouble() throws Exception {
+    try (OtherServer virtuoso = filledVirtuoso()) {
+      startFor(virtuoso);
+      assertEquals(
+          List.of("0.30000000000000004"),
+          client.rows(
+              "SELECT ?o { SERVICE <%ssparql> { <urn:odd> <urn:d> ?o } }"
+                  .formatted(virtuoso.address())));
     }
   }
 

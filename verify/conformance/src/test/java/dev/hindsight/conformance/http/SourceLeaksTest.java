@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.file.Files;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
-import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 
 /** What a refresh shows, and on whose authority it writes. */
@@ -27,8 +25,9 @@ class SourceLeaksTest extends WithSource {
   /** All that gateways keep of their sources. */
   private String kept() throws IOException {
     StringBuilder text = new StringBuilder(status(one).toString()).append(status(two));
-    for (File file : FileUtils.listFiles(folder.toFile(), new String[] {"sources"}, true)) {
-      text.append(new String(Files.readAllBytes(file.toPath()), UTF_8));
+    for (String gateway : GATEWAYS) {
+      Path file = cluster.auditFile().resolveSibling(gateway + ".sources");
+      text.append(Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "");
     }
     return text + cluster.auditText();
   }
@@ -37,7 +36,10 @@ class SourceLeaksTest extends WithSource {
   void aSecretThatTheServerRepeatsIsNeverShown() throws IOException {
     Path file = Files.writeString(folder.resolve("bearer"), "Bearer " + TOKEN);
     String escaped = URLEncoder.encode(TOKEN, UTF_8);
-    mirror.close();
+    mirror.detour =
+        _ -> {
+          throw new IOException("it drops the connection");
+        };
     List<MockSource.Detour> repeats =
         List.of(
             exchange -> redirect(exchange, 307, mirror.address() + "a?access_token=" + escaped),

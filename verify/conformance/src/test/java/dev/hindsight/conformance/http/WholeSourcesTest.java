@@ -14,6 +14,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -244,5 +245,22 @@ class WholeSourcesTest extends WithSource {
     assertEquals(100_072, refresh(one).ok().json().path("added").asInt());
 
     assertEquals(List.of("5"), one.rows(linked));
+  }
+
+  @Test
+  void predicatesAreCountedRightAsGraphsThatRepeatTriplesComeAndGo() {
+    set(one, "dump", source.address() + "all.trig").ok();
+    for (String graphs : List.of("abc", "c", "cd", "e")) {
+      String trig =
+          graphs
+              .chars()
+              .mapToObj(name -> "<urn:g:%c> { %s }".formatted(name, triples(0, 30)))
+              .collect(Collectors.joining());
+      source.detour = exchange -> send(exchange, 200, trig.getBytes(UTF_8));
+      refresh(one).ok();
+
+      assertEquals(
+          30, one.get("/predicates").ok().json().at("/stores/a/0/triples").asInt(), graphs);
+    }
   }
 }
