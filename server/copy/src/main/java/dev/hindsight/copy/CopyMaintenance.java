@@ -26,6 +26,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,7 +145,7 @@ final class CopyMaintenance implements AutoCloseable {
     }
   }
 
-  void anticipate(long leastTriples, List<String> gateways, BooleanSupplier loadingHere) {
+  void anticipate(long leastTriples, Supplier<List<String>> gateways, BooleanSupplier loadingHere) {
     RunningLoads running = new RunningLoads(network, gateways, loadingHere);
     outlook = new Outlook(leastTriples, running, new LoadWatch());
   }

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
  * that loads, and read its files from replicas. Each of the others has a parent for both, so no
  * node's work grows with their number. A cluster of usual size has only the top.
  *
- * @param gateways in the configuration's order. A parent comes before its children, so gateways
+ * @param gateways in an order that they agree on. A parent comes before its children, so gateways
  *     whose lists differ by a few names still form no cycle
  */
 record GatewayTree(List<String> gateways) {

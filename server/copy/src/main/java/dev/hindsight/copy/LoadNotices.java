@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Tells gateways and the holders of tables of a bulk load before it commits, and waits a while for
@@ -69,14 +70,18 @@ final class LoadNotices implements CopyHolders {
   }
 
   private final Network network;
-  private final GatewayTree tree;
+  private final Supplier<List<String>> gateways;
   private final Map<ByteBuffer, CompletableFuture<?>> passedOn = new ConcurrentHashMap<>();
   private final CopySettings settings;
 
-  LoadNotices(Network network, List<String> gateways, CopySettings settings) {
+  LoadNotices(Network network, Supplier<List<String>> gateways, CopySettings settings) {
     this.network = network;
-    tree = new GatewayTree(gateways);
+    this.gateways = gateways;
     this.settings = settings;
+  }
+
+  private GatewayTree tree() {
+    return new GatewayTree(gateways.get());
   }
 
   @Override
@@ -94,8 +99,8 @@ final class LoadNotices implements CopyHolders {
     Notice notice = new Notice(ShardBatch.encode(load), waitMillis(load, mostMillis));
     CompletableFuture<?> taken =
         network.level() >= Release.THIRD_LEVEL
-            ? tellFrom(tree.top(), notice, notice.endNanos())
-            : tell(tree.gateways(), Service.COPY, notice.expecting(), notice.endNanos());
+            ? tellFrom(tree().top(), notice, notice.endNanos())
+            : tell(tree().gateways(), Service.COPY, notice.expecting(), notice.endNanos());
     return taken.completeOnTimeout(null, mostMillis, TimeUnit.MILLISECONDS);
   }
 
@@ -116,7 +121,7 @@ final class LoadNotices implements CopyHolders {
     long endNanos = notice.endNanos();
     return CompletableFuture.allOf(
         poll(network.self(), Service.COPY, notice.expecting(), endNanos),
-        tellFrom(tree.childrenOf(network.self()), notice, endNanos));
+        tellFrom(tree().childrenOf(network.self()), notice, endNanos));
   }
 
   /** Tells some gateways and all below them. It stands in for a parent that does not answer. */
@@ -124,7 +129,7 @@ final class LoadNotices implements CopyHolders {
     return all(
         gateways,
         gateway -> {
-          List<String> children = tree.childrenOf(gateway);
+          List<String> children = tree().childrenOf(gateway);
           return children.isEmpty()
               ? poll(gateway, Service.COPY, notice.expecting(), endNanos)
               : poll(gateway, Service.LOAD_RELAY, notice.passingOn(), endNanos)

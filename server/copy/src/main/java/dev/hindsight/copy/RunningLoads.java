@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /**
  * Knows whether a bulk load is passing through any gateway. From level 3, each tells the top of the
@@ -34,11 +35,11 @@ final class RunningLoads {
 
   /** Some gateways, and what they were last told. For the asking thread. */
   private final class Audience {
-    private final List<String> gateways;
+    private final Supplier<List<String>> gateways;
     private boolean told;
     private long toldNanos;
 
-    Audience(List<String> gateways) {
+    Audience(Supplier<List<String>> gateways) {
       this.gateways = gateways;
     }
 
@@ -46,7 +47,7 @@ final class RunningLoads {
       boolean isDue = loading ? !told || nanos - toldNanos >= REPEAT_NANOS : told;
       if (isDue && network.level() >= Release.THIRD_LEVEL) {
         byte[] notice = new Encoder().number(NOTICE).string(network.self()).bool(loading).toBytes();
-        gateways.stream()
+        gateways.get().stream()
             .filter(name -> !name.equals(network.self()))
             .forEach(name -> network.tell(name, Service.COPY, notice));
         told = loading;
@@ -55,12 +56,11 @@ final class RunningLoads {
     }
   }
 
-  RunningLoads(Network network, List<String> gateways, BooleanSupplier loadingHere) {
+  RunningLoads(Network network, Supplier<List<String>> gateways, BooleanSupplier loadingHere) {
     this.network = network;
     this.loadingHere = loadingHere;
-    GatewayTree tree = new GatewayTree(gateways);
-    top = new Audience(tree.top());
-    children = new Audience(tree.childrenOf(network.self()));
+    top = new Audience(() -> new GatewayTree(gateways.get()).top());
+    children = new Audience(() -> new GatewayTree(gateways.get()).childrenOf(network.self()));
   }
 
   /** One thread asks several times a second, which also keeps the other gateways informed. */

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,17 +45,17 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
   private final CopyMaintenance maintenance;
   private final LoadNotices notices;
   private final LoadRelay relay;
-  private final List<String> gateways;
+  private final Supplier<List<String>> gateways;
 
   private ServingCopies(
       Network network,
       LedgerClient ledger,
-      List<String> gateways,
+      Supplier<List<String>> gateways,
       CopySettings settings,
       ScopeAssigner placement,
       Path folder) {
     held = new HeldCopies(settings.limitBytes());
-    GatewayTree tree = new GatewayTree(gateways);
+    GatewayTree tree = new GatewayTree(gateways.get());
     List<String> ancestors = tree.ancestorsOf(network.self());
     List<String> relays = new ArrayList<>(ancestors);
     if (!tree.childrenOf(network.self()).isEmpty()) {
@@ -79,13 +80,13 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
   /**
    * Starts with the copy that an earlier run left, once that has caught up, or else with none.
    *
-   * @param gateways the names of all gateways, this one too
+   * @param gateways gives the names of all gateways, this one too
    * @param folder for it alone
    */
   public static ServingCopies start(
       Network network,
       LedgerClient ledger,
-      List<String> gateways,
+      Supplier<List<String>> gateways,
       CopySettings settings,
       ScopeAssigner placement,
       Path folder) {
@@ -140,7 +141,7 @@ public final class ServingCopies implements ServingCopy, AutoCloseable {
 
   /** Whether there are so many gateways that the stores could not bear a little work for each. */
   public boolean isOneOfMany() {
-    return gateways.size() > GatewayTree.TOP;
+    return gateways.get().size() > GatewayTree.TOP;
   }
 
   /** Has a copy built, as a query would. */

@@ -80,7 +80,7 @@ final class CopyCluster implements AutoCloseable {
               ServingCopies.start(
                   toPeers.apply(network),
                   muffled,
-                  gateways,
+                  () -> gateways,
                   settings,
                   placement,
                   folder.resolve(name)));
@@ -242,7 +242,7 @@ final class CopyCluster implements AutoCloseable {
   }
 
   Holder holder(String name, CopySettings settings) {
-    return new Holder(name, settings, ScopeAssigner.everything(settings, GATEWAYS));
+    return new Holder(name, settings, ScopeAssigner.everything(settings, () -> GATEWAYS));
   }
 
   Holder holder(String name, CopyScope scope) {

@@ -32,7 +32,8 @@ class LoadNoticesTest {
     Predicate<String> isDown = _ -> false;
 
     Crowd() {
-      names.forEach(name -> notices.put(name, new LoadNotices(of(name), names, CopySettings.NONE)));
+      names.forEach(
+          name -> notices.put(name, new LoadNotices(of(name), () -> names, CopySettings.NONE)));
     }
 
     private Network of(String name) {
@@ -113,7 +114,7 @@ class LoadNoticesTest {
   void aLoadWaitsForAGatewayNoLongerThanItCanSpare() {
     try (LocalNetworks networks = new LocalNetworks()) {
       Network unanswered = LocalNetworks.filtered(networks.start("first"), (_, _, _) -> false);
-      LoadNotices notices = new LoadNotices(unanswered, List.of("second"), CopySettings.NONE);
+      LoadNotices notices = new LoadNotices(unanswered, () -> List.of("second"), CopySettings.NONE);
       assertDoesNotThrow(() -> notices.expect(List.of(), 1).get(1, TimeUnit.MINUTES));
     }
   }

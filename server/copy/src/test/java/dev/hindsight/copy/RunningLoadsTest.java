@@ -19,10 +19,10 @@ import org.junit.jupiter.api.Test;
 class RunningLoadsTest {
   private static final List<String> GATEWAYS = List.of("loading", "idle");
 
-  private final RunningLoads idle = new RunningLoads(network("idle"), GATEWAYS, () -> false);
+  private final RunningLoads idle = new RunningLoads(network("idle"), () -> GATEWAYS, () -> false);
   private boolean isLoading = true;
   private final RunningLoads loading =
-      new RunningLoads(network("loading"), GATEWAYS, () -> isLoading);
+      new RunningLoads(network("loading"), () -> GATEWAYS, () -> isLoading);
   private int clusterLevel = Release.THIRD_LEVEL;
   private long nanos;
 
@@ -77,7 +77,7 @@ class RunningLoadsTest {
               return new CompletableFuture<>();
             }
           };
-      all.add(new RunningLoads(network, names, () -> isLoading && name.equals("40")));
+      all.add(new RunningLoads(network, () -> names, () -> isLoading && name.equals("40")));
     }
 
     all.forEach(each -> each.anyAt(nanos));

@@ -82,6 +82,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -135,10 +136,10 @@ public final class Gateway implements AutoCloseable {
       NettyNetwork network,
       LedgerClient ledger,
       List<String> planners,
-      List<String> gateways,
       NodeDirectory nodeDirectory,
       StartupRepair.Starter repairs) {
     this.ledger = ledger;
+    Supplier<List<String>> gateways = nodeDirectory::gatewayNames;
     InetSocketAddress address = checkedAddress(settings);
     certificate = settings.https() == null ? null : new CertificateWatch(settings.https());
     Policies policies = new Policies(ledger, settings.policy(), settings.rootTokenHash() == null);
@@ -286,7 +287,7 @@ public final class Gateway implements AutoCloseable {
               all.put("hindsight_sign_on_fetch_failures_total", callers.failedSignOnFetches());
               return all;
             });
-    int place = Math.max(0, gateways.indexOf(network.self()));
+    int place = Math.max(0, gateways.get().indexOf(network.self()));
     repair = repairs.start(backend, network.loops().next(), chores, place);
     probes.unreadyWhile(repair::holdsBack);
     probes.unreadyWhile(callers::isNotingRoot);
@@ -389,19 +390,17 @@ public final class Gateway implements AutoCloseable {
    * client, and closes them afterwards.
    *
    * @param planners the names of the planner nodes
-   * @param gateways the names of all gateway nodes, this one too
    */
   public static Gateway start(
       GatewaySettings settings,
       NettyNetwork network,
       LedgerClient ledger,
       List<String> planners,
-      List<String> gateways,
       NodeDirectory nodeDirectory,
       StartupRepair.Starter repairs) {
     EngineWarmup.run(network);
 
-    return new Gateway(settings, network, ledger, planners, gateways, nodeDirectory, repairs);
+    return new Gateway(settings, network, ledger, planners, nodeDirectory, repairs);
   }
 
   private static InetSocketAddress checkedAddress(GatewaySettings settings) {

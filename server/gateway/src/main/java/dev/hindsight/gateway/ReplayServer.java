@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A passing second set of the parts of a gateway that count, keep or learn anything. */
@@ -101,7 +102,7 @@ final class ReplayServer implements ReplayTarget {
             real.parsers(),
             real.scratch(),
             real.network());
-    List<String> alone = List.of(network.self());
+    Supplier<List<String>> alone = () -> List.of(network.self());
     Membership noGroup = new Membership(network.self(), alone, CopySettings.NONE, demands);
     Router router =
         realRouter.forQueriesAlone(

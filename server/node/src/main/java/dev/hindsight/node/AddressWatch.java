@@ -4,8 +4,10 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
+import dev.hindsight.node.sharding.MoveSteps;
 import dev.hindsight.wire.Address;
 import dev.hindsight.wire.NettyNetwork;
 import dev.hindsight.wire.Service;
@@ -26,24 +28,27 @@ final class AddressWatch implements AutoCloseable {
   private static final long RETRY_MILLIS = 1_000;
 
   private final NodeConfig self;
+  private final NodeRecord own;
   private final NettyNetwork network;
   private final LedgerClient ledger;
   private final List<String> members;
   private final CompletableFuture<@Nullable Void> displaced = new CompletableFuture<>();
+  private volatile boolean published;
   private volatile boolean closed;
   private volatile long epoch = -1;
 
   private AddressWatch(
-      NodeConfig self, NettyNetwork network, LedgerClient ledger, List<String> members) {
+      NodeConfig self, ClusterConfig config, NettyNetwork network, LedgerClient ledger) {
     this.self = self;
+    own = NodeRecord.of(self, config);
     this.network = network;
     this.ledger = ledger;
-    this.members = members;
+    members = config.namesWith(Role.LEDGER);
   }
 
   static AddressWatch start(
-      NodeConfig self, NettyNetwork network, LedgerClient ledger, List<String> members) {
-    AddressWatch watch = new AddressWatch(self, network, ledger, members);
+      NodeConfig self, ClusterConfig config, NettyNetwork network, LedgerClient ledger) {
+    AddressWatch watch = new AddressWatch(self, config, network, ledger);
     network.loops().execute(() -> watch.ask(-1));
     return watch;
   }
@@ -77,8 +82,30 @@ final class AddressWatch implements AutoCloseable {
               if (layout.epoch() > knownEpoch) {
                 learn(layout);
               }
+              publish(layout);
               ask(Math.max(knownEpoch, layout.epoch()));
             });
+  }
+
+  /**
+   * The command that adds or moves a node records it, unless that was of an earlier release. If
+   * this fails, it is tried again with the next answer.
+   */
+  private void publish(Layout layout) {
+    if (published || !self.address().equals(layout.addresses().get(self.name()))) {
+      return;
+    }
+    var _ =
+        ledger
+            .snapshot()
+            .thenCompose(
+                catalog ->
+                    own.equals(NodeRecord.in(catalog, self.name()))
+                        ? CompletableFuture.completedFuture(catalog.version())
+                        : ledger
+                            .amend(own.asSetting())
+                            .thenCompose(_ -> ledger.amend(MoveSteps.NOTHING)))
+            .thenRun(() -> published = true);
   }
 
   private void introduce() {

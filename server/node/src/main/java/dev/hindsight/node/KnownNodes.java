@@ -1,5 +1,7 @@
 package dev.hindsight.node;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.gateway.routes.NodeDirectory;
@@ -11,7 +13,6 @@ import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.wire.Network;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record KnownNodes(
     ClusterConfig config,
+    ClusterNodes nodes,
     String self,
     List<String> relays,
     Network network,
@@ -38,12 +40,14 @@ record KnownNodes(
 
   KnownNodes(
       ClusterConfig config,
+      ClusterNodes nodes,
       String self,
       List<String> relays,
       Network network,
       LedgerClient ledger) {
     this(
         config,
+        nodes,
         self,
         relays,
         network,
@@ -128,23 +132,26 @@ record KnownNodes(
   }
 
   @Override
+  public List<String> gatewayNames() {
+    return nodes.latest().gateways();
+  }
+
+  @Override
   public List<String> gateways() {
-    return config.gateways().stream().map(URI::toString).toList();
+    return List.copyOf(nodes.latest().gatewayUrls().values());
   }
 
   @Override
   public CompletableFuture<List<String>> answeringGateways() {
-    List<String> addresses = gateways();
-    List<String> names = config.namesWith(Role.GATEWAY);
-    return askGateways()
+    Map<String, String> urls = nodes.latest().gatewayUrls();
+    return askGateways(urls.keySet())
         .thenApply(
-            up ->
-                up.stream().map(gateway -> addresses.get(names.indexOf(gateway.name()))).toList());
+            up -> up.stream().map(gateway -> requireNonNull(urls.get(gateway.name()))).toList());
   }
 
   @Override
   public CompletableFuture<Boolean> canSpareThisGateway() {
-    return askGateways().thenApply(up -> canSpare(self, up));
+    return askGateways(gatewayNames()).thenApply(up -> canSpare(self, up));
   }
 
   static boolean canSpare(String gateway, List<Member> answering) {
@@ -152,10 +159,10 @@ record KnownNodes(
         || (answering.size() > 1 && answering.getFirst().name().equals(gateway));
   }
 
-  /** Those that answer, in the configuration's order. */
-  private CompletableFuture<List<Member>> askGateways() {
+  /** Those that answer, in order. */
+  private CompletableFuture<List<Member>> askGateways(Iterable<String> names) {
     Map<String, Set<Role>> gateways = new LinkedHashMap<>();
-    add(gateways, config.namesWith(Role.GATEWAY), Role.GATEWAY);
+    add(gateways, names, Role.GATEWAY);
     return ask(network, gateways).thenApply(all -> all.stream().filter(Member::answers).toList());
   }
 }

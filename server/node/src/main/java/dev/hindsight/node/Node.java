@@ -163,6 +163,7 @@ public final class Node {
     Address own = Address.parse(self.address());
     network.listen(own instanceof Address.Tcp tcp ? local(tcp) : own);
     LedgerClient ledger = connectLedger(data, network);
+    ClusterNodes nodes = new ClusterNodes(config, ledger);
     if (self.has(Role.LEDGER)) {
       startLedger(folder.of(Role.LEDGER), network, venue);
     }
@@ -173,14 +174,14 @@ public final class Node {
           new HealthRelay(layout -> KnownNodes.roles(config, layout), network, ledger));
     }
     if (self.has(Role.PLANNER)) {
-      startPlanner(folder.of(Role.PLANNER), network, ledger);
+      startPlanner(folder.of(Role.PLANNER), network, ledger, nodes);
     }
     if (self.has(Role.REPLICA)) {
       startReplica(folder.of(Role.REPLICA), network, ledger);
     }
     if (self.has(Role.GATEWAY)) {
       Gateway started =
-          startGateway(folder.of(Role.GATEWAY), data.resolve(AUDIT_FILE), network, ledger);
+          startGateway(folder.of(Role.GATEWAY), data.resolve(AUDIT_FILE), network, ledger, nodes);
       // Earlier releases rehearsed there, and may have been killed meanwhile.
       Folders.deleteOrWarn(data.resolve("rehearsal"));
       warmUp(started, network, venue == Venue.OWN_MACHINE);
@@ -197,31 +198,25 @@ public final class Node {
     NodeProbes.addressOf(self, config)
         .ifPresent(address -> startProbes(local(address), network, ledger));
     LOG.info("{} runs as {} on {}", self.name(), self.roles(), self.address());
-    AddressWatch watch =
-        keep(AddressWatch.start(self, network, ledger, config.namesWith(Role.LEDGER)));
+    AddressWatch watch = keep(AddressWatch.start(self, config, network, ledger));
     if (self.has(Role.PLANNER)) {
-      startSharding(network, ledger, watch);
+      startSharding(network, ledger, nodes, watch);
     }
     return CompletableFuture.anyOf(watch.displaced(), network.knownLevel().outdated());
   }
 
   /** The planner that places shards also places the stores' tables. */
-  private void startSharding(Network network, LedgerClient ledger, AddressWatch watch) {
-    ShardingLoop sharding = keep(new ShardingLoop(config, network, ledger, watch::epoch));
+  private void startSharding(
+      Network network, LedgerClient ledger, ClusterNodes nodes, AddressWatch watch) {
+    ShardingLoop sharding = keep(new ShardingLoop(config, network, ledger, nodes, watch::epoch));
     network.serve(Service.SHARDING, sharding);
     keep(
         new PartPlacementLoop(
             network,
             ledger,
             sharding::isInCharge,
-            sharding::replicaNodes,
-            new Confinement(config.settings().noCopy()),
-            zonesOf(Role.REPLICA)));
-  }
-
-  private Map<String, String> zonesOf(Role role) {
-    return config.nodesWith(role).stream()
-        .collect(Collectors.toMap(NodeConfig::name, node -> Objects.toString(node.zone(), "")));
+            layout -> nodes.asOf(layout).zonesOfReplicaNodes(),
+            new Confinement(config.settings().noCopy())));
   }
 
   /** Nothing else needs this port, so a node runs even if another program has it. */
@@ -305,7 +300,7 @@ public final class Node {
     waits.add(() -> member.isServing() ? Stream.empty() : Stream.of(LEDGER_WAIT + member.state()));
   }
 
-  private void startPlanner(Path folder, Network network, LedgerClient ledger) {
+  private void startPlanner(Path folder, Network network, LedgerClient ledger, ClusterNodes nodes) {
     PlannerServer planner =
         keep(PlannerServer.start(folder, config.namesWith(Role.PLANNER), network));
     keep(
@@ -313,8 +308,7 @@ public final class Node {
             network,
             ledger,
             config.namesWith(Role.PLANNER),
-            config.namesWith(Role.GATEWAY),
-            zonesOf(Role.GATEWAY),
+            () -> nodes.asOf(Fiber.await(ledger.layout(-1, 0))).zonesOfGateways(),
             PlacementLoop.USUAL_ROUND));
     waits.add(() -> planner.ready().isDone() ? Stream.empty() : Stream.of("planner: replaying"));
   }
@@ -350,7 +344,8 @@ public final class Node {
   }
 
   private Gateway startGateway(
-      Path folder, Path auditFile, NettyNetwork network, LedgerClient ledger) throws IOException {
+      Path folder, Path auditFile, NettyNetwork network, LedgerClient ledger, ClusterNodes nodes)
+      throws IOException {
     Address.Tcp http = local(self.httpAddress());
     rootHash = config.tls() ? GatewaySettings.hashToken(secrets.rootToken()) : null;
     GatewaySettings settings =
@@ -371,8 +366,7 @@ public final class Node {
                 network,
                 ledger,
                 config.namesWith(Role.PLANNER),
-                config.namesWith(Role.GATEWAY),
-                new KnownNodes(config, self.name(), config.relaysOf(self), network, ledger),
+                new KnownNodes(config, nodes, self.name(), config.relaysOf(self), network, ledger),
                 StrayGraphs::new));
     parts.push(gateway::drain);
     // A store that is down does not make a gateway unready here: its own nodes say so.

@@ -4,7 +4,6 @@ import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.Release;
 import dev.hindsight.gateway.http.Json;
-import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
 import dev.hindsight.node.config.Role;
 import dev.hindsight.wire.Fiber;
@@ -66,7 +65,7 @@ public final class NodeControl implements Network.Handler {
 
   /** Has the gateways that answer note a change in their audit logs, and says whether any did. */
   public static boolean audit(
-      Network network, ClusterConfig config, String user, String command, String result) {
+      Network network, List<String> gateways, String user, String command, String result) {
     byte[] event =
         new Encoder()
             .number(Request.AUDIT.ordinal())
@@ -75,7 +74,7 @@ public final class NodeControl implements Network.Handler {
             .string(result)
             .toBytes();
     List<CompletableFuture<Boolean>> noted =
-        config.namesWith(Role.GATEWAY).stream()
+        gateways.stream()
             .map(node -> network.call(node, Service.NODE, event, AUDIT_TIMEOUT_MILLIS))
             .map(reply -> reply.handle((_, failure) -> failure == null))
             .toList();

@@ -58,7 +58,7 @@ class KnownNodesTest {
             "stopped",
             List.of(Role.GATEWAY, Role.REPLICA, Role.LEDGER),
             "@stopped",
-            null,
+            "127.0.0.1:1",
             null,
             Map.of());
     ClusterConfig config =
@@ -68,7 +68,11 @@ class KnownNodesTest {
       Network network = networks.start("self");
       try (var ledger = RemoteLedger.connect(network, List.of("stopped"))) {
         NodeDirectory.Member listed =
-            new KnownNodes(config, "self", List.of(), network, ledger).ask().join().getLast();
+            new KnownNodes(
+                    config, new ClusterNodes(config, ledger), "self", List.of(), network, ledger)
+                .ask()
+                .join()
+                .getLast();
 
         assertFalse(listed.answers());
         assertEquals(Set.of("gateway", "replica", "ledger"), Set.copyOf(listed.roles()));

@@ -10,6 +10,7 @@ import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.cli.local.LocalCluster;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Time;
+import dev.hindsight.node.NodeRecord;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.NodeConfig;
@@ -311,6 +312,7 @@ final class NodeCommands {
             requireEmpty(reconfiguration);
             Fiber.await(reconfiguration.operator().ledger().amend(ShardingSettings.removed(name)));
             reconfiguration.amend(new LayoutChange.SetAddress(name, ""));
+            Fiber.await(reconfiguration.operator().ledger().amend(NodeRecord.removal(name)));
             if (cluster.isLocal()) {
               cluster.stop(List.of(name));
             }

@@ -18,7 +18,9 @@ import dev.hindsight.gateway.access.AccessChangeFeed;
 import dev.hindsight.gateway.access.Policy;
 import dev.hindsight.gateway.call.OutageGate;
 import dev.hindsight.ledger.client.LedgerAdmin;
+import dev.hindsight.node.ClusterNodes;
 import dev.hindsight.node.NodeControl;
+import dev.hindsight.node.NodeRecord;
 import dev.hindsight.node.NodeReport;
 import dev.hindsight.node.Polling;
 import dev.hindsight.node.config.NodeConfig;
@@ -121,7 +123,9 @@ final class Reconfiguration implements AutoCloseable {
     Catalog catalog = catalog();
     Policy policy = options.over(configured.asOf(catalog));
     Fiber.await(operator.ledger().amend(policy.replacing(catalog)));
-    AccessChangeFeed.tell(operator.network(), cluster.config().namesWith(Role.GATEWAY));
+    AccessChangeFeed.tell(
+        operator.network(),
+        new ClusterNodes(cluster.config(), operator.ledger()).at(catalog).gateways());
     return policy;
   }
 
@@ -129,9 +133,10 @@ final class Reconfiguration implements AutoCloseable {
     return new Confinement(cluster.config().settings().noCopy()).asOf(catalog());
   }
 
-  /** Tells every node where this one is. */
+  /** Tells every node what this one is, and where. */
   void announce(NodeConfig node) throws IOException {
     markDrained(node.name(), false);
+    Fiber.await(operator.ledger().amend(NodeRecord.of(node, cluster.config()).asSetting()));
     amend(new LayoutChange.SetAddress(node.name(), node.address()));
     operator.network().locate(node.name(), Address.parse(node.address()));
   }

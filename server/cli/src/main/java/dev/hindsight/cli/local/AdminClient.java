@@ -138,7 +138,7 @@ public final class AdminClient implements AutoCloseable {
   /** Has the gateways that answer note a command in their audit logs, or else this folder. */
   public void audit(String command, String result) {
     String user = System.getProperty("user.name");
-    if (!NodeControl.audit(network, config, user, command, result)) {
+    if (!NodeControl.audit(network, config.namesWith(Role.GATEWAY), user, command, result)) {
       try (AuditLog log = new AuditLog(auditFile)) {
         log.add(NodeControl.auditLine(user, command, result));
       }

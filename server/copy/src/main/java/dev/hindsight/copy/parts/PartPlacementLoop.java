@@ -18,6 +18,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,12 +48,13 @@ public final class PartPlacementLoop implements AutoCloseable {
   private final Network network;
   private final LedgerClient ledger;
   private final BooleanSupplier isInCharge;
-  private final Function<Layout, Set<String>> replicaNodes;
+  private final Function<Layout, Map<String, String>> replicaNodes;
   private final Supplier<PartPlacer> newPlacer;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Background.threads("table-placement"));
 
   // The thread's own.
+  private final Map<String, String> zones = new HashMap<>();
   private @Nullable PartPlacer placer;
 
   /** The latest that it has decided on. Null while the placements are not known. */
@@ -62,15 +64,14 @@ public final class PartPlacementLoop implements AutoCloseable {
    * Starts its rounds.
    *
    * @param isInCharge true of one planner at a time, for the most part
-   * @param zones the zone of each node that has one
+   * @param replicaNodes gives those that there are, each with its zone or the empty string
    */
   public PartPlacementLoop(
       Network network,
       LedgerClient ledger,
       BooleanSupplier isInCharge,
-      Function<Layout, Set<String>> replicaNodes,
-      Confinement confinement,
-      Map<String, String> zones) {
+      Function<Layout, Map<String, String>> replicaNodes,
+      Confinement confinement) {
     this.network = network;
     this.ledger = ledger;
     this.isInCharge = isInCharge;
@@ -105,7 +106,9 @@ public final class PartPlacementLoop implements AutoCloseable {
 
   private void round(PartPlacer deciding) {
     Layout layout = Fiber.await(ledger.layout(-1, 0));
-    Set<String> nodes = replicaNodes.apply(layout);
+    Map<String, String> present = replicaNodes.apply(layout);
+    zones.putAll(present);
+    Set<String> nodes = present.keySet();
     Map<String, TableReport> reports = survey(nodes);
     // A planner that is cut off from most nodes knows too little.
     if (2 * reports.size() <= nodes.size()) {

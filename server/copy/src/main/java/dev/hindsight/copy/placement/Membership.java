@@ -10,6 +10,7 @@ import dev.hindsight.copy.Sizes;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one gateway makes of the published groups: its own share, and where to find the rest. */
@@ -28,7 +29,8 @@ public final class Membership implements ScopeAssigner {
   /** Its group's scope, once that has ceased to fit with no planner there to change it. */
   private volatile @Nullable CopyScope outgrown;
 
-  public Membership(String self, List<String> gateways, CopySettings settings, Demands demands) {
+  public Membership(
+      String self, Supplier<List<String>> gateways, CopySettings settings, Demands demands) {
     ownShare = new OwnShare(demands, settings.limitBytes());
     this.self = self;
     this.settings = settings;

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +31,8 @@ public final class PlacementLoop implements AutoCloseable {
   private final Network network;
   private final LedgerClient ledger;
   private final int rank;
-  private final List<String> gateways;
+  private final Supplier<Map<String, String>> gatewayZones;
+  private final Map<String, String> zones = new HashMap<>();
   private final Placer placer;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Background.threads("placement"));
@@ -41,22 +43,25 @@ public final class PlacementLoop implements AutoCloseable {
   /** Whether the catalog is known to hold no groups. */
   private boolean withdrawn;
 
+  /** Whether too few gateways reported in the last round. */
+  private boolean outvoted;
+
   /**
    * Starts its rounds.
    *
    * @param planners the names of all planners, this one too
-   * @param zones the zone of each gateway that has one
+   * @param gatewayZones gives the gateways that there are, each with its zone or the empty string.
+   *     It may wait
    */
   public PlacementLoop(
       Network network,
       LedgerClient ledger,
       List<String> planners,
-      List<String> gateways,
-      Map<String, String> zones,
+      Supplier<Map<String, String>> gatewayZones,
       Duration round) {
     this.network = network;
     this.ledger = ledger;
-    this.gateways = gateways;
+    this.gatewayZones = gatewayZones;
     rank = planners.indexOf(network.self()) + 1;
     placer = new Placer(zones);
     thread.scheduleWithFixedDelay(
@@ -74,6 +79,13 @@ public final class PlacementLoop implements AutoCloseable {
   }
 
   private void round() {
+    Map<String, String> now = gatewayZones.get();
+    zones.putAll(now);
+    List<String> gateways = List.copyOf(now.keySet());
+    // A gateway that gives up its traffic leaves the choice to this planner, which could make none.
+    if (outvoted && areTooFew(Reporter.survey(network, gateways), gateways)) {
+      return;
+    }
     NeedCounts traffic = new NeedCounts();
     Map<String, CopyReport> reports =
         Reporter.ask(
@@ -85,7 +97,8 @@ public final class PlacementLoop implements AutoCloseable {
               traffic.addAll(NeedCounts.decode(in));
               return report;
             });
-    if (2 * reports.size() < gateways.size() || reports.isEmpty()) {
+    outvoted = areTooFew(reports, gateways);
+    if (outvoted) {
       return;
     }
     placer.hear(gateways, reports, traffic);
@@ -111,6 +124,10 @@ public final class PlacementLoop implements AutoCloseable {
       }
     }
     withdrawn = next.all().isEmpty();
+  }
+
+  private static boolean areTooFew(Map<String, CopyReport> reports, List<String> gateways) {
+    return 2 * reports.size() < gateways.size() || reports.isEmpty();
   }
 
   /** Asks about the terms of the stores that have changed much. A silent one is asked again. */

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +74,10 @@ final class Placer {
 
   /** Takes in the reports of the gateways that answered, and their queries since the last round. */
   void hear(List<String> gateways, Map<String, CopyReport> answered, NeedCounts traffic) {
+    // One that has been removed is gone at once, and keeps no place.
+    Set<String> listed = Set.copyOf(gateways);
+    silences.keySet().retainAll(listed);
+    reports.keySet().retainAll(listed);
     for (String gateway : gateways) {
       silences.merge(gateway, 1, Integer::sum);
     }

@@ -451,7 +451,8 @@ class PlacerTest {
     Demands demands = new Demands(System.nanoTime() - TimeUnit.MINUTES.toNanos(1));
     Shape asked = Queries.parse("SELECT ?o { ?s <urn:p0> ?o }", null).shape();
     IntStream.range(0, 3).forEach(_ -> demands.count(demands.of(asked, 1, catalog)));
-    Membership member = new Membership("g1", GATEWAYS, new CopySettings(limit, Set.of()), demands);
+    Membership member =
+        new Membership("g1", () -> GATEWAYS, new CopySettings(limit, Set.of()), demands);
     Catalog grown = loaded(loaded(catalog, 1, PREDICATES), 1, PREDICATES);
 
     assertEquals(ofGroup, member.assign(catalog, new Sizes()).scope());
@@ -463,7 +464,7 @@ class PlacerTest {
   }
 
   private CopyScope assigned(CopySettings settings) {
-    return new Membership("g1", GATEWAYS, settings, new Demands())
+    return new Membership("g1", () -> GATEWAYS, settings, new Demands())
         .assign(catalog, new Sizes())
         .scope();
   }

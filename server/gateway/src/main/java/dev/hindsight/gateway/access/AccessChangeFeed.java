@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.state.Codec;
 import dev.hindsight.wire.Fiber;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +36,7 @@ public final class AccessChangeFeed {
   private static final int FANOUT = 8;
 
   private final Network network;
-  private final List<String> gateways;
+  private final Supplier<List<String>> gateways;
   private final PendingRevocations pending;
   private final LedgerClient ledger;
   private final Consumer<Catalog> hearer;
@@ -44,7 +46,7 @@ public final class AccessChangeFeed {
   /** Listens for {@link #tell}. {@code hearer} is called on the workers. */
   public AccessChangeFeed(
       Network network,
-      List<String> gateways,
+      Supplier<List<String>> gateways,
       LedgerClient ledger,
       PendingRevocations pending,
       Consumer<Catalog> hearer,
@@ -74,17 +76,19 @@ public final class AccessChangeFeed {
   public void announce(List<Change.Setting> revocations) {
     Fiber.await(keep(revocations));
     Fiber.await(
-        send(network, revocations.isEmpty() ? gateways : possibleGateways(), pending.all()));
+        send(network, revocations.isEmpty() ? gateways.get() : possibleGateways(), pending.all()));
   }
 
-  /** One that was added since this one started is known only by its address. */
+  /**
+   * One that an earlier release has added, and that still runs it, is known only by its address.
+   */
   private List<String> possibleGateways() {
-    return Stream.concat(
-            gateways.stream(),
-            Stream.ofNullable(ledger.latest())
-                .flatMap(latest -> latest.layout().addresses().keySet().stream()))
-        .distinct()
-        .toList();
+    Catalog latest = ledger.latest();
+    return latest == null || latest.level() >= Release.FOURTH_LEVEL
+        ? gateways.get()
+        : Stream.concat(gateways.get().stream(), latest.layout().addresses().keySet().stream())
+            .distinct()
+            .toList();
   }
 
   /** Returns once each gateway has caught up with the ledger, or has failed to answer. */

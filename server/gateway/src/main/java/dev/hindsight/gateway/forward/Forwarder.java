@@ -44,6 +44,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -100,23 +101,23 @@ public final class Forwarder {
 
   public Forwarder(
       NettyNetwork network,
-      List<String> gateways,
+      Supplier<List<String>> gateways,
       Backend backend,
       Membership membership,
       Demands demands,
       Views views) {
-    panels = new Panels(views, gateways.size());
+    panels = new Panels(views, () -> gateways.get().size());
     this.backend = backend;
     this.membership = membership;
     this.demands = demands;
     int nearest =
-        gateways.stream()
+        gateways.get().stream()
             .filter(name -> !name.equals(network.self()))
             .mapToInt(network::distance)
             .min()
             .orElse(0);
     int place =
-        gateways.stream()
+        gateways.get().stream()
             .filter(
                 name ->
                     name.equals(network.self()) || network.distance(name) <= Math.max(1, nearest))

@@ -9,6 +9,7 @@ import dev.hindsight.query.Query;
 import dev.hindsight.views.Views;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Tells the queries that views answer from the rest, and finds their {@link Owners}. A gateway
@@ -18,7 +19,7 @@ final class Panels {
   private static final int MOST_SHAPES = 1024;
 
   private final Views views;
-  private final boolean manyGateways;
+  private final IntSupplier gateways;
   private final Cache<String, Owners> byShape =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -26,14 +27,18 @@ final class Panels {
           .expireAfterAccess(Duration.ofMinutes(20))
           .build();
 
-  Panels(Views views, int gateways) {
+  Panels(Views views, IntSupplier gateways) {
     this.views = views;
-    manyGateways = gateways > Owners.FEW;
+    this.gateways = gateways;
+  }
+
+  private boolean areMany() {
+    return gateways.getAsInt() > Owners.FEW;
   }
 
   /** A quick test, which nearly all other queries fail. */
   boolean mayInclude(Shape shape) {
-    return manyGateways && (views.hasNoticed(shape) || byShape.getIfPresent(shape.id()) != null);
+    return areMany() && (views.hasNoticed(shape) || byShape.getIfPresent(shape.id()) != null);
   }
 
   /**
@@ -48,7 +53,7 @@ final class Panels {
   }
 
   void heard(Shape shape, Owners.Verdict verdict) {
-    if (manyGateways) {
+    if (areMany()) {
       Owners owners =
           verdict == Owners.Verdict.FROM_VIEW ? of(shape) : byShape.getIfPresent(shape.id());
       if (owners != null) {

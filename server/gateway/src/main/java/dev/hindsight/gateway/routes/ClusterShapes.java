@@ -12,6 +12,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import io.netty.util.concurrent.EventExecutorGroup;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Shows and steers a shape on a gateway that has run it: this one if it has, or else another. */
@@ -44,7 +45,7 @@ public final class ClusterShapes {
 
   /** Begins to answer the other gateways. */
   public ClusterShapes(
-      Learner learner, Network network, EventExecutorGroup loops, List<String> gateways) {
+      Learner learner, Network network, EventExecutorGroup loops, Supplier<List<String>> gateways) {
     this.learner = learner;
     this.network = network;
     others = new OtherGateways(network, gateways);

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 /** What users are told of serving copies: {@code /copies}, and a part of {@code /explain}. */
 public record CopyRoutes(
     Network network,
-    List<String> gateways,
+    Supplier<List<String>> gateways,
     CopySettings settings,
     ServingCopies copies,
     Membership membership,
@@ -46,7 +47,8 @@ public record CopyRoutes(
     Views views) {
 
   Map<String, Object> list(Call call) {
-    return overview(call.catalog(), groupsAt(call.catalog()), Reporter.survey(network, gateways));
+    return overview(
+        call.catalog(), groupsAt(call.catalog()), Reporter.survey(network, gateways.get()));
   }
 
   private Groups groupsAt(Catalog catalog) {
@@ -89,7 +91,7 @@ public record CopyRoutes(
             .mapToObj(at -> group(catalog, at + 1, groups.all().get(at), reports.keySet()))
             .toList(),
         "gateways",
-        gateways.stream().map(name -> gateway(name, groups, reports.get(name))).toList(),
+        gateways.get().stream().map(name -> gateway(name, groups, reports.get(name))).toList(),
         "tables",
         PartPlacement.allIn(catalog).stream()
             .map(

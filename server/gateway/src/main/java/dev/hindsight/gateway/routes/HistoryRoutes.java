@@ -16,17 +16,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@code /history}: what the calls of each name have cost, on all gateways. */
 public final class HistoryRoutes {
   private final Network network;
-  private final List<String> gateways;
+  private final Supplier<List<String>> gateways;
   private final QueryHistory history;
 
   /** Begins to answer the other gateways. */
   public HistoryRoutes(
-      Network network, List<String> gateways, QueryHistory history, Executor workers) {
+      Network network, Supplier<List<String>> gateways, QueryHistory history, Executor workers) {
     this.network = network;
     this.gateways = gateways;
     this.history = history;
@@ -51,7 +52,7 @@ public final class HistoryRoutes {
             ? new OtherGateways(network, gateways).ask(Service.QUERY_HISTORY, question)
             : Map.of();
     List<String> silent =
-        gateways.stream()
+        gateways.get().stream()
             .filter(each -> !each.equals(network.self()) && !parts.containsKey(each))
             .toList();
     try (MemoryAccount.Holding held = exchange.memory().open()) {

@@ -51,6 +51,12 @@ public interface NodeDirectory {
     return CompletableFuture.completedFuture(Optional.empty());
   }
 
+  /**
+   * The names of the gateways that the cluster has, as far as this one has heard, in an order that
+   * they agree on. It is quick.
+   */
+  List<String> gatewayNames();
+
   /** The base addresses of all gateways. */
   List<String> gateways();
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,14 +63,18 @@ public final class RunningRoutes {
   record Found(List<Map<String, Object>> queries, int total, List<Clients.Use> clients) {}
 
   private final Network network;
-  private final List<String> gateways;
+  private final Supplier<List<String>> gateways;
   private final RunningCalls running;
   private final Clients clients;
   private final Views views;
 
   /** Begins to answer the other gateways. */
   public RunningRoutes(
-      Network network, List<String> gateways, RunningCalls running, Clients clients, Views views) {
+      Network network,
+      Supplier<List<String>> gateways,
+      RunningCalls running,
+      Clients clients,
+      Views views) {
     this.views = views;
     this.clients = clients;
     this.network = network;
@@ -130,7 +135,7 @@ public final class RunningRoutes {
   }
 
   private List<String> silent(Map<String, Found> answers) {
-    return gateways.stream().filter(name -> !answers.containsKey(name)).toList();
+    return gateways.get().stream().filter(name -> !answers.containsKey(name)).toList();
   }
 
   Map<String, Object> listSlow(Call call) {

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,8 +46,7 @@ public final class StatusBoard {
   static final int STATUSES = 0;
 
   private final Network network;
-  private final List<String> gateways;
-  private final List<String> neighbours;
+  private final Supplier<List<String>> gateways;
   private final Path file;
   private final Map<Long, SourceStatus> byId = new ConcurrentHashMap<>();
 
@@ -58,10 +58,10 @@ public final class StatusBoard {
 
   private volatile boolean reachesLedger = true;
 
-  public StatusBoard(Network network, List<String> gateways, Path file) {
+  public StatusBoard(Network network, Supplier<List<String>> gateways, Path file) {
     this.network = network;
     this.gateways = gateways;
-    neighbours = neighboursOf(network.self(), gateways);
+
     this.file = file;
     try {
       FILE.readIfIntact(file).ifPresent(this::restore);
@@ -71,12 +71,13 @@ public final class StatusBoard {
   }
 
   /** All of a few gateways. Of many, those 1, 2, 4 and so on places ahead, in a ring. */
-  private static List<String> neighboursOf(String self, List<String> gateways) {
-    int place = gateways.indexOf(self);
-    return gateways.size() <= MOST_ALL_ASKED
-        ? gateways
-        : IntStream.iterate(1, ahead -> ahead < gateways.size(), ahead -> 2 * ahead)
-            .mapToObj(ahead -> gateways.get((place + ahead) % gateways.size()))
+  private List<String> neighbours() {
+    List<String> all = gateways.get();
+    int place = all.indexOf(network.self());
+    return all.size() <= MOST_ALL_ASKED
+        ? all
+        : IntStream.iterate(1, ahead -> ahead < all.size(), ahead -> 2 * ahead)
+            .mapToObj(ahead -> all.get((place + ahead) % all.size()))
             .toList();
   }
 
@@ -104,8 +105,9 @@ public final class StatusBoard {
    * rounds, and ten of them notice that a source's gateway is silent.
    */
   CompletableFuture<?> exchange(Catalog catalog) {
-    // One that was added since this one started is nobody's neighbour.
-    return askNeighboursAnd(gatewaysOfSources(catalog).filter(name -> !gateways.contains(name)));
+    // One that has been removed is nobody's neighbour.
+    return askNeighboursAnd(
+        gatewaysOfSources(catalog).filter(name -> !gateways.get().contains(name)));
   }
 
   /** Hears the latest of each source, from its own gateway too. It never fails. */
@@ -119,7 +121,7 @@ public final class StatusBoard {
 
   private CompletableFuture<?> askNeighboursAnd(Stream<String> others) {
     return CompletableFuture.allOf(
-        Stream.concat(neighbours.stream(), others)
+        Stream.concat(neighbours().stream(), others)
             .distinct()
             .map(this::ask)
             .toArray(CompletableFuture<?>[]::new));
@@ -127,7 +129,7 @@ public final class StatusBoard {
 
   /** Whether each round asks a gateway, so that its silence is known. */
   boolean watches(String gateway) {
-    return neighbours.contains(gateway) || !gateways.contains(gateway);
+    return neighbours().contains(gateway) || !gateways.get().contains(gateway);
   }
 
   /**
@@ -139,7 +141,8 @@ public final class StatusBoard {
       return CompletableFuture.completedFuture(true);
     }
     return silentSince.containsKey(gateway)
-            || ThreadLocalRandom.current().nextInt(gateways.size()) < MOST_ALL_ASKED
+            || ThreadLocalRandom.current().nextInt(Math.max(1, gateways.get().size()))
+                < MOST_ALL_ASKED
         ? ask(gateway).thenApply(_ -> true)
         : CompletableFuture.completedFuture(false);
   }

@@ -5,6 +5,7 @@ import dev.hindsight.catalog.Store;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.SealedFile;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.call.Call;
@@ -32,7 +33,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class QuerySampler {
   private static final Logger LOG = LoggerFactory.getLogger(QuerySampler.class);
-  private static final SealedFile KIND = new SealedFile("hindsight-queries", 1);
+
+  /** Format 1 judged a query with {@code store=} by that store alone, so it is erased unread. */
+  private static final SealedFile KIND = new SealedFile("hindsight-queries", 2);
 
   /** Between two samples, after a process's first few thousand. All are replaced in minutes. */
   private static final long SAMPLING_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -79,7 +82,7 @@ public final class QuerySampler {
       return;
     }
     long stores = call.readStores();
-    long named = stores & liveStores(known);
+    long named = call.rights().read() & liveStores(known);
     if ((named & uncopiedStores.applyAsLong(known)) == 0) {
       sample.add(
           new SampledQuery(
@@ -139,10 +142,12 @@ public final class QuerySampler {
 
   private void open(Catalog catalog) {
     try {
+      long ownAnswered = answered.sum();
       if (Files.exists(file) && !take(KIND.read(file), catalog)) {
         erase();
       }
-      savedAnswered = answered.sum();
+      // What was answered before the file was read is not in it.
+      savedAnswered = Files.exists(file) ? answered.sum() - ownAnswered : 0;
     } catch (IOException | HindsightException unusable) {
       LOG.info("The sample of queries is begun anew: {}", unusable.getMessage());
       erase();
@@ -159,6 +164,12 @@ public final class QuerySampler {
 
   private void encode(Encoder out, Catalog catalog) {
     sample.encode(out.string(originOf(catalog)).number(answered.sum()));
+  }
+
+  /** A gateway of an earlier release may have kept texts that quote a {@code --no-copy} store. */
+  boolean trustsPeers(Catalog catalog) {
+    return catalog.level() >= Release.FOURTH_LEVEL
+        || (catalog.level() >= Release.THIRD_LEVEL && uncopiedStores.applyAsLong(catalog) == 0);
   }
 
   /** Adds an encoded sample, unless it is another cluster's, whose stores these are not. */

@@ -4,7 +4,6 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Release;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
@@ -14,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,14 +24,14 @@ public final class SampleExchange {
   private static final long ANSWER_MILLIS = 2000;
 
   private final Network network;
-  private final List<String> gateways;
+  private final Supplier<List<String>> gateways;
   private final QuerySampler sampler;
 
   /** Starts to answer other gateways, on the workers' threads. */
   public SampleExchange(
       Network network,
       LedgerClient ledger,
-      List<String> gateways,
+      Supplier<List<String>> gateways,
       QuerySampler sampler,
       Executor workers) {
     this.network = network;
@@ -58,10 +58,10 @@ public final class SampleExchange {
   /** Asks a few other gateways at once, and takes their samples until it has enough. It blocks. */
   void fetchIfLacking(Catalog catalog) {
     sampler.tend(catalog);
-    if (isEnough() || catalog.level() < Release.THIRD_LEVEL) {
+    if (isEnough() || !sampler.trustsPeers(catalog)) {
       return;
     }
-    List<String> peers = new ArrayList<>(gateways);
+    List<String> peers = new ArrayList<>(gateways.get());
     peers.remove(network.self());
     Collections.shuffle(peers);
     List<CompletableFuture<byte[]>> answers =

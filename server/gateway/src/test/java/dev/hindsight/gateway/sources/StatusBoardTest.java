@@ -64,7 +64,8 @@ class StatusBoardTest {
       int count, int asked, int rounds, @TempDir Path folder) {
     List<String> names = IntStream.range(0, count).mapToObj(at -> "g" + at).toList();
     names.forEach(
-        name -> boards.put(name, new StatusBoard(networkOf(name), names, folder.resolve(name))));
+        name ->
+            boards.put(name, new StatusBoard(networkOf(name), () -> names, folder.resolve(name))));
     Source source =
         new Source("a", new SourceOrder(null, null, null, null, null, null), 1, "g7", 0);
     requireNonNull(boards.get("g7")).change(source, status -> status.failed(1, "no", 0));

@@ -152,9 +152,11 @@ public record ClusterConfig(
   }
 
   public List<URI> gateways() {
-    return nodesWith(Role.GATEWAY).stream()
-        .map(node -> URI.create((tls ? "https://" : "http://") + node.httpAddress()))
-        .toList();
+    return nodesWith(Role.GATEWAY).stream().map(this::urlOf).toList();
+  }
+
+  public URI urlOf(NodeConfig gateway) {
+    return URI.create((tls ? "https://" : "http://") + gateway.httpAddress());
   }
 
   public Layout firstLayout() {

@@ -9,6 +9,7 @@ import dev.hindsight.core.Encoder;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.ledger.LedgerClient;
+import dev.hindsight.node.ClusterNodes;
 import dev.hindsight.node.NodeControl;
 import dev.hindsight.node.config.ClusterConfig;
 import dev.hindsight.node.config.Role;
@@ -16,11 +17,9 @@ import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -42,6 +41,7 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
   private final ClusterConfig config;
   private final Network network;
   private final LedgerClient ledger;
+  private final ClusterNodes nodes;
   private final LongSupplier epoch;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Background.threads("sharding"));
@@ -52,7 +52,7 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
    */
   private volatile boolean failing;
 
-  private record Connected(LedgerClient client, Network network, ClusterConfig config)
+  private record Connected(LedgerClient client, Network network, ClusterNodes nodes)
       implements Sharder.Ledger {
     @Override
     public Catalog snapshot() {
@@ -66,7 +66,7 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
 
     @Override
     public void audit(String words) {
-      NodeControl.audit(network, config, "(automatic sharding)", words, "OK");
+      NodeControl.audit(network, nodes.latest().gateways(), "(automatic sharding)", words, "OK");
     }
   }
 
@@ -76,7 +76,12 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
    * @param epoch of the last layout that the node has heard of
    */
   public ShardingLoop(
-      ClusterConfig config, Network network, LedgerClient ledger, LongSupplier epoch) {
+      ClusterConfig config,
+      Network network,
+      LedgerClient ledger,
+      ClusterNodes nodes,
+      LongSupplier epoch) {
+    this.nodes = nodes;
     this.config = config;
     this.network = network;
     this.ledger = ledger;
@@ -142,7 +147,7 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
     if (running == null) {
       running =
           new Sharder(
-              new Connected(ledger, network, config),
+              new Connected(ledger, network, nodes),
               this::survey,
               PlacementRules.of(config),
               config.firstLayout().epoch(),
@@ -153,20 +158,12 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
   }
 
   private Map<String, DiskReport> survey(Layout layout) {
-    return DiskReport.ask(network, replicaNodes(layout));
+    return DiskReport.ask(network, nodes.asOf(layout).zonesOfReplicaNodes().keySet());
   }
 
   /** Whether no planner before this one is, and its own last round worked. */
   public boolean isInCharge() {
     return sharder != null && !failing;
-  }
-
-  /** The configuration may be older than some nodes, whose addresses are then in the layout. */
-  public Set<String> replicaNodes(Layout layout) {
-    Set<String> nodes = new HashSet<>(layout.addresses().keySet());
-    config.nodes().forEach(node -> nodes.remove(node.name()));
-    nodes.addAll(config.namesWith(Role.REPLICA));
-    return nodes;
   }
 
   @Override

@@ -57,6 +57,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -311,8 +312,7 @@ final class SmallCluster implements AutoCloseable {
             network,
             keep(RemoteLedger.connect(network, HUB)),
             List.of("placer"),
-            gateways,
-            Map.of(),
+            () -> gateways.stream().collect(Collectors.toMap(name -> name, _ -> "")),
             Duration.ofMillis(100)));
   }
 
@@ -340,8 +340,7 @@ final class SmallCluster implements AutoCloseable {
                     RemoteLedger.connect(
                         toLedger.apply(network), HUB, List.of(), witness.apply(network))),
                 HUB,
-                all,
-                new OnlyHub(),
+                new OnlyHub(all),
                 StrayGraphs::new));
 
     everStarted.add(gateway);
@@ -402,6 +401,17 @@ final class SmallCluster implements AutoCloseable {
   }
 
   private final class OnlyHub implements NodeDirectory {
+    private final List<String> names;
+
+    OnlyHub(List<String> names) {
+      this.names = names;
+    }
+
+    @Override
+    public List<String> gatewayNames() {
+      return List.copyOf(names);
+    }
+
     @Override
     public CompletableFuture<List<Member>> ask() {
       return CompletableFuture.completedFuture(

@@ -232,6 +232,9 @@ class WarmupTest {
     Client gateway = cluster.gatewayNotCopying("b");
     fill(gateway);
     makeHistory(gateway);
+    gateway
+        .get("/sparql?store=a&query=" + Client.encode("ASK { ?s ?p <%s> }".formatted(SECRET)))
+        .ok();
     cluster.stopGateways();
     List<String> saved =
         Folders.list(folder).stream()
