@@ -14,7 +14,7 @@ const FIGURES = ["Calls", "Failed", "Cached", "Median", "99th percentile", "CPU"
 
 const figures = (of) =>
   of?.calls > 0
-    ? [count(of.calls), count(of.failures), count(of.cached), millis(of.medianMillis), millis(of.p99Millis), millis(of.meanCpuMillis), roughly(of.meanRows)]
+    ? [count(of.calls), count(of.failures), count(of.cached), millis(of.medianMillis), millis(of.p99Millis), of.meanCpuMillis == null ? "" : millis(of.meanCpuMillis), roughly(of.meanRows)]
     : ["0", ...Array(FIGURES.length - 1).fill("")];
 
 const link = (name) => html("a", { href: `#named/${name}` }, name);
@@ -35,7 +35,7 @@ const slowedCard = (queries) =>
               dayAndTime(slowed.since),
               causes(slowed) || "no load or new plan",
               change("medianMillis", millis),
-              change("meanCpuMillis", millis),
+              slowed.after.meanCpuMillis == null ? "" : change("meanCpuMillis", millis),
               change("meanRows", roughly),
             ];
           }),

@@ -104,16 +104,14 @@ public final class Learner implements QueryRunner, AutoCloseable {
       EventExecutorGroup loops,
       Supplier<CompletableFuture<Catalog>> snapshots,
       List<String> planners,
-      Supplier<List<String>> gateways) {
+      List<String> gateways) {
     this.engine = engine;
     log = new LogClient(planners, network, thread, this::hearFromLog);
     selector = new Selector(decisions, log::fanOuts, engine::colocation, planning, widePlanning);
     laboratory = new TrialRunner(engine, selector, loops, snapshots, thread, log);
     ticksPerExchange =
         Math.clamp(
-            gateways.get().size() / GATEWAYS_PER_TICK,
-            LEAST_TICKS_PER_EXCHANGE,
-            MOST_TICKS_PER_EXCHANGE);
+            gateways.size() / GATEWAYS_PER_TICK, LEAST_TICKS_PER_EXCHANGE, MOST_TICKS_PER_EXCHANGE);
     peers = new PeerBroadcast(network, gateways);
     guard =
         new RegressionGuard(peers, shapes::find, decisions, selector, laboratory, log, Time::nanos);
@@ -137,7 +135,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
       EventExecutorGroup loops,
       Supplier<CompletableFuture<Catalog>> snapshots,
       List<String> planners,
-      Supplier<List<String>> gateways) {
+      List<String> gateways) {
     Learner learner = new Learner(engine, network, loops, snapshots, planners, gateways);
     network.serve(Service.GUARD, learner::hearFromGateway);
     return learner.ticking();
@@ -149,7 +147,8 @@ public final class Learner implements QueryRunner, AutoCloseable {
       Network network,
       EventExecutorGroup loops,
       Supplier<CompletableFuture<Catalog>> snapshots) {
-    return new Learner(engine, network, loops, snapshots, List.of(), List::of).ticking();
+    return new Learner(engine, network, loops, snapshots, List.of(), List.of(network.self()))
+        .ticking();
   }
 
   private Learner ticking() {

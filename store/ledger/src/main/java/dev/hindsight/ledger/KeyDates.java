@@ -2,6 +2,8 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import java.time.Duration;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -39,9 +41,40 @@ public final class KeyDates {
       Pattern.compile(
           "\"?(\\p{XDigit}{8})-(\\p{XDigit}{4})-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}\"?");
 
+  /** In quotes, braces or brackets, as a URN, and with or without its hyphens. */
+  private static final Pattern ANY_SPELLING =
+      Pattern.compile(
+          "(?i)[\"']?[{(<]?(?:(?:urn:)?uuid:)?(?<high>\\p{XDigit}{8})(?<hyphen>-?)(?<low>\\p{XDigit}{4})\\k<hyphen>"
+              + "(7\\p{XDigit}{3})\\k<hyphen>([89ab]\\p{XDigit}{3})\\k<hyphen>(\\p{XDigit}{12})[})>]?[\"']?");
+
+  /** The start of 2026, before any release that takes a UUID with no hyphens for one. */
+  private static final long FIRST_BARE_DATE = 1_767_225_600_000L;
+
+  private static final long YEAR_MILLIS = Duration.ofDays(366).toMillis();
+
   private KeyDates() {}
 
-  /** The date of a key as its client wrote it. */
+  /**
+   * A UUID of version 7 in its standard spelling, or else the key as it is. One in 64 of all hashes
+   * has that version's bits, so 32 bare digits count only if their date is plausible.
+   */
+  public static String normalized(String key, long nowMillis) {
+    Matcher uuid = ANY_SPELLING.matcher(key);
+    if (!uuid.matches()) {
+      return key;
+    }
+    long date = Long.parseLong(uuid.group("high") + uuid.group("low"), 16);
+    // A clock that has been reset must not take a key for undated that another took for dated.
+    long latest = Math.max(nowMillis, FIRST_BARE_DATE + YEAR_MILLIS) + YEAR_MILLIS;
+    if (uuid.group("hyphen").isEmpty() && (date < FIRST_BARE_DATE || date > latest)) {
+      return key;
+    }
+    return String.join(
+            "-", uuid.group("high"), uuid.group("low"), uuid.group(4), uuid.group(5), uuid.group(6))
+        .toLowerCase(Locale.ROOT);
+  }
+
+  /** The date of a key that has hyphens and at most quotes, as all releases read it. */
   public static long ofClientKey(String key) {
     Matcher uuid = UUID_7.matcher(key);
     return uuid.matches()

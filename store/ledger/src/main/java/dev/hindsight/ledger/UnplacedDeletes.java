@@ -45,6 +45,24 @@ public record UnplacedDeletes(long stores, long[] digests) {
    * @param lastUnknown the last of the writes that may have had more, or 0
    */
   public record Recalled(List<UnplacedDeletes> known, long lastUnknown) {
+    /**
+     * For a reader who may not read the stores in a mask. A match with a digest confirms a guess,
+     * so the writes that could reach such a store count as not known.
+     *
+     * @param through the last version that was asked for
+     */
+    public Recalled hiding(long hidden, long through) {
+      List<UnplacedDeletes> shown =
+          known.stream()
+              .map(each -> (each.stores & hidden) == 0 ? each : each.namingNothing())
+              .toList();
+      return new Recalled(shown, digestsIn(shown) == digestsIn(known) ? lastUnknown : through);
+    }
+
+    private static long digestsIn(List<UnplacedDeletes> all) {
+      return all.stream().mapToLong(each -> each.digests.length).sum();
+    }
+
     public byte[] toBytes() {
       return new Encoder()
           .list(known, (out, each) -> each.encode(out))
@@ -123,6 +141,12 @@ public record UnplacedDeletes(long stores, long[] digests) {
 
   public UnplacedDeletes in(long mask) {
     return new UnplacedDeletes(mask, digests);
+  }
+
+  /** Only the marks, which tell of no triple or graph. */
+  private UnplacedDeletes namingNothing() {
+    return new UnplacedDeletes(
+        stores, LongStream.of(TOO_MANY, NAMED_GRAPHS).filter(this::has).toArray());
   }
 
   public static UnplacedDeletes union(List<UnplacedDeletes> parts) {

@@ -3,6 +3,7 @@ package dev.hindsight.conformance;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.hindsight.cli.client.GatewayClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -66,6 +67,18 @@ class ChangesWhileServingTest {
       }
       long written = client.join();
       assertTrue(written > 0);
+      try (GatewayClient first =
+          new GatewayClient(
+              cluster.local().config().gateways().getFirst().toString(), null, null)) {
+        assertEquals(
+            cluster.local().config().gateways().stream().map(URI::toString).toList(),
+            first
+                .json(first.request("/stores"))
+                .get("gateways")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList());
+      }
 
       cluster.command("down");
       cluster.command("up");

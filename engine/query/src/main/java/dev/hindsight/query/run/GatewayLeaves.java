@@ -146,7 +146,9 @@ final class GatewayLeaves implements Leaves {
     }
     Transaction transaction = query.transaction();
     return Stream.concat(
-        query.catalog().homes().listed().keySet().stream(),
+        query.catalog().homes().listed().entrySet().stream()
+            .filter(home -> (query.stores() >>> home.getValue() & 1) != 0)
+            .map(Map.Entry::getKey),
         transaction == null ? Stream.empty() : transaction.inserted().stream().map(Quad::graph));
   }
 }

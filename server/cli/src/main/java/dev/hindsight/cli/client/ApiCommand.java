@@ -149,7 +149,7 @@ public final class ApiCommand {
                 "p99Millis",
                 "meanCpuMillis",
                 "meanRows")
-            .map(key -> figures.path(key).asText());
+            .map(key -> figures.path(key).asText(""));
     table.add(Stream.of(Stream.of(first), cells, Stream.of(last)).flatMap(each -> each).toArray());
   }
 
@@ -164,13 +164,15 @@ public final class ApiCommand {
             slowed.path("before").path(key).asText()
                 + " to "
                 + slowed.path("after").path(key).asText();
-    return "%s has slowed since %s, %s: median %s ms, CPU %s ms, rows %s."
+    return "%s has slowed since %s, %s: median %s ms%s, rows %s."
         .formatted(
             query.path("name").asText(),
             slowed.path("since").asText(),
             slowed.path("causes").isEmpty() ? "with no load or new plan" : "with " + causes(slowed),
             change.apply("medianMillis"),
-            change.apply("meanCpuMillis"),
+            slowed.path("after").hasNonNull("meanCpuMillis")
+                ? ", CPU " + change.apply("meanCpuMillis") + " ms"
+                : "",
             change.apply("meanRows"));
   }
 }

@@ -348,7 +348,7 @@ final class RepairPatch {
             .formatted(lastAmended));
     Usage.require(
         missed.lastUnrecorded() == 0,
-        "the patch is whole, but may bring back too much: the cluster does not remember all deletes with no graph up to version %d. Repeat those deletes after you load it"
+        "the patch is whole, but may bring back too much: the cluster does not remember all deletes with no graph up to version %d, or shows them only to a token that reads every store. Repeat those deletes after you load it"
             .formatted(missed.lastUnrecorded()));
   }
 

@@ -280,19 +280,22 @@ public final class Callers {
   }
 
   /**
-   * The failure of a snapshot, as this caller may hear of it: a ledger that waits names stores.
+   * A failure as this caller may hear of it: see {@link HiddenNames}.
    *
    * @param caller null while it is not recognised
    */
   public HindsightException asToldTo(@Nullable Caller caller, HindsightException failure) {
-    if (failure.code() != ErrorCode.STORE_UNREACHABLE) {
-      return failure;
+    return HiddenNames.mayBeIn(failure) && !readsAll(caller)
+        ? HiddenNames.removedFrom(failure)
+        : failure;
+  }
+
+  private boolean readsAll(@Nullable Caller caller) {
+    try {
+      return caller != null && lastKnownRights(caller).readsAll();
+    } catch (HindsightException _) {
+      return false;
     }
-    return caller != null && lastKnownRights(caller).read() == Rights.ALL
-        ? failure
-        : new HindsightException(
-            ErrorCode.LEDGER_UNREACHABLE,
-            "the ledger waits for a store; 'hindsight cluster status' names it");
   }
 
   /** Adds the headers that go with a 401, if that is the failure. */

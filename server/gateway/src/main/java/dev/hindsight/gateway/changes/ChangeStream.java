@@ -100,7 +100,7 @@ public final class ChangeStream {
       awaitWrite(exchange, first, Math.min(waitMillis, call.deadline().remainingMillis() / 2));
       call.renewCatalog();
     }
-    call.carryThrough(() -> answer(exchange, range(call, since, until))).finish();
+    call.carryThrough(() -> answer(call, range(call, since, until))).finish();
   }
 
   private static long version(String name, String text) {
@@ -164,7 +164,8 @@ public final class ChangeStream {
     }
   }
 
-  private PatchAnswer answer(Exchange exchange, Range range) {
+  private PatchAnswer answer(Call call, Range range) {
+    Exchange exchange = call.exchange();
     PatchAnswer answer =
         new PatchAnswer(
             exchange,
@@ -176,7 +177,7 @@ public final class ChangeStream {
       Map<Integer, List<LoggedChange>> atHand = recent.of(range, pages);
       // From here on each cursor books its own.
       pages.resize(0);
-      boolean hasRows = MissedQuads.narrow(exchange, ledger, range, answer, pages);
+      boolean hasRows = MissedQuads.narrow(call, ledger, range, answer, pages);
       for (Shard shard : hasRows ? range.shards() : List.<Shard>of()) {
         cursors.add(new ShardCursor(replicas, exchange, range, shard, pages));
         if (atHand.containsKey(shard.id())) {

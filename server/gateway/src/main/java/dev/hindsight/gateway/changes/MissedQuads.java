@@ -1,8 +1,10 @@
 package dev.hindsight.gateway.changes;
 
+import dev.hindsight.catalog.Store;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
+import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.ledger.LedgerClient;
@@ -15,7 +17,8 @@ import java.util.List;
 /**
  * Serves {@code missed-by}, which asks only for the quads that some later writes would have removed
  * had they found them, and {@code put-back}. The digests stay in the gateway, since they may tell
- * of hidden stores.
+ * of hidden stores. So may a match with one, so a reader is not told what a write would have
+ * removed if that could reach a store which it may not read.
  */
 final class MissedQuads {
 
@@ -23,11 +26,12 @@ final class MissedQuads {
 
   /** Narrows an answer if its request asks for that, and says whether it may still have quads. */
   static boolean narrow(
-      Exchange exchange,
+      Call call,
       LedgerClient ledger,
       Range range,
       PatchAnswer answer,
       MemoryAccount.Holding memory) {
+    Exchange exchange = call.exchange();
     boolean putBack = exchange.parameters().flag("put-back");
     List<VersionSpan> spans =
         putBack
@@ -38,9 +42,15 @@ final class MissedQuads {
     }
     List<UnplacedDeletes> parts = new ArrayList<>();
     long lastUnknown = 0;
+    long hidden =
+        putBack
+            ? 0
+            : range.catalog().layout().stores().stream().mapToLong(Store::mask).sum()
+                & ~call.rights().read();
     for (VersionSpan span : spans) {
       requireFitting(range, span, putBack);
-      UnplacedDeletes.Recalled part = recall(exchange, ledger, range, span);
+      UnplacedDeletes.Recalled part =
+          recall(exchange, ledger, range, span).hiding(hidden, span.through());
       memory.add(2 * part.known().stream().mapToLong(UnplacedDeletes::bytes).sum());
       parts.addAll(part.known());
       lastUnknown = Math.max(lastUnknown, part.lastUnknown());

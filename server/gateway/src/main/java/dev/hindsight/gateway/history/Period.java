@@ -29,7 +29,7 @@ final class Period {
   final long start;
 
   final Durations latency = new Durations();
-  final Durations cpu = new Durations();
+  Durations cpu = new Durations();
   List<Cause> causes = List.of();
 
   /** Those that were answered. Only they count in the other figures. */
@@ -39,6 +39,9 @@ final class Period {
   long cached;
   long rows;
   long cpuMicros;
+
+  /** Whether latencies stand in for its CPU times. */
+  boolean hidesCpu;
 
   Period(long start) {
     this.start = start;
@@ -58,6 +61,18 @@ final class Period {
     cached += other.cached;
     rows += other.rows;
     cpuMicros += other.cpuMicros;
+    hidesCpu |= other.hidesCpu;
+  }
+
+  Period withoutCpu() {
+    Period shown = new Period(start);
+    shown.add(this);
+    shown.causes = causes;
+    shown.cpu = new Durations();
+    shown.cpu.addAll(latency);
+    shown.cpuMicros = 0;
+    shown.hidesCpu = true;
+    return shown;
   }
 
   /**
@@ -122,21 +137,26 @@ final class Period {
   }
 
   Map<String, Object> describe() {
-    return Json.object(
-        "calls",
-        calls + failures,
-        "failures",
-        failures,
-        "cached",
-        cached,
-        "medianMillis",
-        millis(latency.quantile(0.5)),
-        "p99Millis",
-        millis(latency.quantile(0.99)),
-        "meanCpuMillis",
-        millis(mean(cpuMicros)),
-        "meanRows",
-        Math.round(10 * mean(rows)) / 10.0);
+    Map<String, Object> figures =
+        Json.object(
+            "calls",
+            calls + failures,
+            "failures",
+            failures,
+            "cached",
+            cached,
+            "medianMillis",
+            millis(latency.quantile(0.5)),
+            "p99Millis",
+            millis(latency.quantile(0.99)),
+            "meanCpuMillis",
+            millis(mean(cpuMicros)),
+            "meanRows",
+            Math.round(10 * mean(rows)) / 10.0);
+    if (hidesCpu) {
+      figures.remove("meanCpuMillis");
+    }
+    return figures;
   }
 
   private static double millis(double micros) {

@@ -13,11 +13,23 @@ import java.util.TreeMap;
 public final class Report {
   private final Map<String, List<Period>> byName = new TreeMap<>();
 
+  private final boolean showsCpu;
+
+  /**
+   * A call's CPU time grows with the matches in stores that its caller may not read. Without it,
+   * slowdowns go by latency, which the caller knows anyway.
+   */
+  public Report(boolean showsCpu) {
+    this.showsCpu = showsCpu;
+  }
+
   /** Adds what {@link QueryHistory#answer} has given. */
   public void add(byte[] part) {
     Decoder in = new Decoder(part);
     for (int left = in.count(); left > 0; left--) {
-      byName.computeIfAbsent(in.string(), _ -> new ArrayList<>()).addAll(in.list(Period::decode));
+      byName
+          .computeIfAbsent(in.string(), _ -> new ArrayList<>())
+          .addAll(in.list(_ -> showsCpu ? Period.decode(in) : Period.decode(in).withoutCpu()));
     }
   }
 

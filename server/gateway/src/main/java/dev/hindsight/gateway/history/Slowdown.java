@@ -102,13 +102,24 @@ record Slowdown(Period since, Period before, Period after) {
   }
 
   Map<String, Object> describe() {
-    return Json.object(
-        "since", Instant.ofEpochMilli(since.start).toString(),
-        "causes", since.causes.stream().map(cause -> cause.describe(since.start)).toList(),
-        "latencyFactor", factor(after.latency, before.latency),
-        "cpuFactor", factor(after.cpu, before.cpu),
-        "before", before.describe(),
-        "after", after.describe());
+    Map<String, Object> change =
+        Json.object(
+            "since",
+            Instant.ofEpochMilli(since.start).toString(),
+            "causes",
+            since.causes.stream().map(cause -> cause.describe(since.start)).toList(),
+            "latencyFactor",
+            factor(after.latency, before.latency),
+            "cpuFactor",
+            factor(after.cpu, before.cpu),
+            "before",
+            before.describe(),
+            "after",
+            after.describe());
+    if (after.hidesCpu) {
+      change.remove("cpuFactor");
+    }
+    return change;
   }
 
   private static double factor(Durations later, Durations earlier) {

@@ -29,6 +29,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,7 @@ public final class Exchange {
   private Runnable countRepeat = () -> {};
   private Path scratch = TEMPORARY;
   private Supplier<@Nullable HindsightException> review = () -> null;
+  private UnaryOperator<HindsightException> screen = UnaryOperator.identity();
 
   Exchange(ClientConnection connection, RequestHead request, long unseenNanos) {
     this.unseenNanos = unseenNanos;
@@ -474,10 +476,16 @@ public final class Exchange {
     outcome = known;
   }
 
+  /** Names what takes out of any failure whatever its client may not hear. */
+  public void screenFailuresWith(UnaryOperator<HindsightException> filter) {
+    screen = filter;
+  }
+
   /** Answers with an error, or breaks the connection if the answer has begun. */
   public void fail(HindsightException thrown) {
     HindsightException failure =
-        thrown.code() == ErrorCode.CANCELLED && interruption != null ? interruption : thrown;
+        screen.apply(
+            thrown.code() == ErrorCode.CANCELLED && interruption != null ? interruption : thrown);
     if (failure.code() == ErrorCode.DEADLINE) {
       failure = Objects.requireNonNullElse(objection(), failure);
     }

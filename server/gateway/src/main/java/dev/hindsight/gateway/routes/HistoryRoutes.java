@@ -55,6 +55,7 @@ public final class HistoryRoutes {
         gateways.get().stream()
             .filter(each -> !each.equals(network.self()) && !parts.containsKey(each))
             .toList();
+    boolean readsAll = call.rights().readsAll();
     try (MemoryAccount.Holding held = exchange.memory().open()) {
       // A period takes about eight times as much of the heap as of a message.
       held.resize(8 * parts.values().stream().mapToLong(part -> part.length).sum());
@@ -62,7 +63,7 @@ public final class HistoryRoutes {
           Fiber.offload(
               Long.MAX_VALUE,
               () -> {
-                Report report = new Report();
+                Report report = new Report(readsAll);
                 report.add(history.answer(question));
                 parts.values().forEach(report::add);
                 return report.describe(Time.epochMillis(), name != null);

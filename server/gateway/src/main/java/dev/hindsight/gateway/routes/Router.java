@@ -175,6 +175,8 @@ public final class Router implements Consumer<Exchange> {
           exchange.outcomeIfFailed(ErrorCode.WRITE_NOT_APPLIED);
         }
         try (Call call = new Call(backend, exchange, endpoint.mayReuseSnapshot())) {
+          exchange.screenFailuresWith(
+              failure -> backend.callers().asToldTo(call.caller(), failure));
           exchange.response().beforeSuccess(() -> succeed(endpoint, call));
           try {
             letIn(endpoint, call);

@@ -1,6 +1,7 @@
 package dev.hindsight.gateway.sources;
 
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.gateway.access.HiddenNames;
 import dev.hindsight.gateway.outbound.ServerFailure;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -18,7 +19,9 @@ record StatusText(boolean confined) {
   private static final int MOST_CHARACTERS = 1000;
   private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
 
-  String of(HindsightException failure) {
+  String of(HindsightException thrown) {
+    // Every reader of the store sees its status.
+    HindsightException failure = HiddenNames.removedFrom(thrown);
     if (!confined) {
       return line(failure.getMessage());
     }

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
+import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.access.TokenSecrets;
 import dev.hindsight.gateway.call.Call;
@@ -46,8 +48,21 @@ public final class IdempotencyKey {
   IdempotencyKey(Call call, Supplier<String> content) {
     this.call = call;
     String given = call.exchange().header("Idempotency-Key");
-    request = given == null ? "" : identify(call, given, content);
-    date = given == null ? KeyDates.NONE : KeyDates.ofClientKey(given);
+    List<String> spellings = given == null ? List.of() : spellingsOf(call, given);
+    request = given == null ? "" : identify(call, spellings, content);
+    date = given == null ? KeyDates.NONE : KeyDates.ofClientKey(spellings.getFirst());
+  }
+
+  /** That under which the key is recorded, and that under which a try below level 4 was. */
+  private static List<String> spellingsOf(Call call, String given) {
+    if (given.isEmpty() || given.length() > MAX_KEY_CHARACTERS) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
+    }
+    String normal = KeyDates.normalized(given, Time.epochMillis());
+    return normal.equals(given) || call.backend().network().level() < Release.FOURTH_LEVEL
+        ? List.of(given)
+        : List.of(normal, given);
   }
 
   /** For a change that is not of the data, whose key counts in this cluster alone. */
@@ -74,13 +89,10 @@ public final class IdempotencyKey {
             .collect(Collectors.joining());
   }
 
-  private static String identify(Call call, String given, Supplier<String> content) {
-    if (given.isEmpty() || given.length() > MAX_KEY_CHARACTERS) {
-      throw new HindsightException(
-          ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
-    }
+  private static String identify(Call call, List<String> spellings, Supplier<String> content) {
     return call.backend().callers().keyHolders(call.caller()).stream()
-            .map(holder -> TokenSecrets.hash(holder + " " + given).substring(0, 32))
+            .flatMap(holder -> spellings.stream().map(key -> holder + " " + key))
+            .map(form -> TokenSecrets.hash(form).substring(0, 32))
             .collect(Collectors.joining(Command.Commit.ALIAS))
         + " "
         + TokenSecrets.hash(content.get()).substring(0, 16);

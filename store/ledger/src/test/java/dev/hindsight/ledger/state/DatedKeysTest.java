@@ -18,6 +18,7 @@ import dev.hindsight.ledger.Outcome;
 import dev.hindsight.ledger.RestoredKeys;
 import dev.hindsight.ledger.Writes;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -158,6 +159,27 @@ class DatedKeysTest {
     restoreFrom(state.keysToSave(Long.MAX_VALUE));
     assertInstanceOf(Outcome.Duplicate.class, write(OLD));
     assertInstanceOf(Outcome.Duplicate.class, write(FUTURE));
+  }
+
+  @Test
+  void everyUsualSpellingOfAUuidIsTheSameKeyButAHashIsNone() {
+    long now = 1_800_000_000_000L;
+    String usual = "01a2f3c4-5b6d-7e8f-9a0b-1c2d3e4f5a6b";
+    String bare = usual.replace("-", "");
+    for (String spelling :
+        List.of(
+            usual,
+            usual.toUpperCase(Locale.ROOT),
+            "{" + usual + "}",
+            "urn:uuid:" + usual,
+            "<urn:uuid:" + usual + ">",
+            bare,
+            '"' + bare + '"')) {
+      assertEquals(usual, KeyDates.normalized(spelling, now), spelling);
+    }
+    for (String other : List.of("f" + bare.substring(1), "00" + bare.substring(2), "order-1041")) {
+      assertEquals(other, KeyDates.normalized(other, now));
+    }
   }
 
   @Test

@@ -283,6 +283,17 @@ class EndpointsTest {
   }
 
   @Test
+  void aUuidIsOneKeyHoweverItIsSpelt() {
+    String uuid = "01a2f3c4-5b6d-7e8f-9a0b-1c2d3e4f5a6b";
+    sample(Endpoint.UPDATE).sendTo(open.with("Idempotency-Key", "urn:uuid:" + uuid)).ok();
+
+    Client.Reply repeat =
+        sample(Endpoint.UPDATE).sendTo(open.with("Idempotency-Key", "{" + uuid + "}"));
+
+    assertEquals("true", repeat.ok().header("Hindsight-Repeat"));
+  }
+
+  @Test
   void aRepeatThatOvertakesItsFirstTryAppliesOnce() {
     Client other = cluster.gatewayCalling("other", source.address());
     SampleRequest request = sample(Endpoint.SET_SOURCE);
