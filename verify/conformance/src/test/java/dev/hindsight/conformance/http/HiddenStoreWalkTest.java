@@ -215,8 +215,7 @@ class HiddenStoreWalkTest {
   void theHistoryShowsCpuTimeOnlyToAReaderOfEveryStore() {
     rich.tenant.get("/api/named").ok();
 
-    assertFalse(
-        rich.tenant.get("/history/named").ok().json().findValue("meanCpuMillis").isNumber());
+    assertFalse(rich.tenant.get("/history/named").ok().body().contains("Cpu"));
     assertTrue(rich.root.get("/history/named").ok().json().findValue("meanCpuMillis").isNumber());
   }
 
