@@ -104,14 +104,16 @@ public final class Learner implements QueryRunner, AutoCloseable {
       EventExecutorGroup loops,
       Supplier<CompletableFuture<Catalog>> snapshots,
       List<String> planners,
-      List<String> gateways) {
+      Supplier<List<String>> gateways) {
     this.engine = engine;
     log = new LogClient(planners, network, thread, this::hearFromLog);
     selector = new Selector(decisions, log::fanOuts, engine::colocation, planning, widePlanning);
     laboratory = new TrialRunner(engine, selector, loops, snapshots, thread, log);
     ticksPerExchange =
         Math.clamp(
-            gateways.size() / GATEWAYS_PER_TICK, LEAST_TICKS_PER_EXCHANGE, MOST_TICKS_PER_EXCHANGE);
+            gateways.get().size() / GATEWAYS_PER_TICK,
+            LEAST_TICKS_PER_EXCHANGE,
+            MOST_TICKS_PER_EXCHANGE);
     peers = new PeerBroadcast(network, gateways);
     guard =
         new RegressionGuard(peers, shapes::find, decisions, selector, laboratory, log, Time::nanos);
@@ -135,7 +137,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
       EventExecutorGroup loops,
       Supplier<CompletableFuture<Catalog>> snapshots,
       List<String> planners,
-      List<String> gateways) {
+      Supplier<List<String>> gateways) {
     Learner learner = new Learner(engine, network, loops, snapshots, planners, gateways);
     network.serve(Service.GUARD, learner::hearFromGateway);
     return learner.ticking();
@@ -147,8 +149,7 @@ public final class Learner implements QueryRunner, AutoCloseable {
       Network network,
       EventExecutorGroup loops,
       Supplier<CompletableFuture<Catalog>> snapshots) {
-    return new Learner(engine, network, loops, snapshots, List.of(), List.of(network.self()))
-        .ticking();
+    return new Learner(engine, network, loops, snapshots, List.of(), List::of).ticking();
   }
 
   private Learner ticking() {

@@ -7,6 +7,7 @@ import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,44 +38,59 @@ final class PeerBroadcast {
     }
   }
 
+  /** Where one gateway stands among some. */
+  private record Grid(
+      List<String> gateways, int count, int self, List<String> row, List<String> column) {
+    static Grid of(List<String> gateways, String name) {
+      List<String> all =
+          Stream.concat(gateways.stream(), Stream.of(name)).distinct().sorted().toList();
+      int count = all.size();
+      int self = all.indexOf(name);
+      int width = count <= MOST_IN_ONE_ROW ? count : (int) Math.ceil(Math.sqrt(count));
+      // A short last row borrows from the one above, so that it reaches every column.
+      int first = Math.min(self - self % width, count - width);
+      return new Grid(
+          gateways,
+          count,
+          self,
+          IntStream.range(first, first + width)
+              .filter(at -> at != self)
+              .mapToObj(all::get)
+              .toList(),
+          IntStream.iterate(self % width, at -> at < count, at -> at + width)
+              .filter(at -> at != self)
+              .mapToObj(all::get)
+              .toList());
+    }
+  }
+
   private final Network network;
-  private final int count;
-  private final int self;
-  private final List<String> row;
-  private final List<String> column;
+  private final Supplier<List<String>> present;
   private final News own = new News();
   private final News passing = new News();
 
-  PeerBroadcast(Network network, List<String> gateways) {
+  /** As of the last {@link #flush}. */
+  private volatile Grid grid;
+
+  PeerBroadcast(Network network, Supplier<List<String>> gateways) {
     this.network = network;
-    List<String> all =
-        Stream.concat(gateways.stream(), Stream.of(network.self())).distinct().sorted().toList();
-    count = all.size();
-    self = all.indexOf(network.self());
-    int width = count <= MOST_IN_ONE_ROW ? count : (int) Math.ceil(Math.sqrt(count));
-    // A short last row borrows from the one above, so that it reaches every column.
-    int first = Math.min(self - self % width, count - width);
-    row =
-        IntStream.range(first, first + width).filter(at -> at != self).mapToObj(all::get).toList();
-    column =
-        IntStream.iterate(self % width, at -> at < count, at -> at + width)
-            .filter(at -> at != self)
-            .mapToObj(all::get)
-            .toList();
+    present = gateways;
+    grid = Grid.of(gateways.get(), network.self());
   }
 
   boolean areFew() {
-    return count <= MOST_IN_ONE_ROW;
+    return grid.count <= MOST_IN_ONE_ROW;
   }
 
   /** How many gateways stand before this one in a line that starts at a hash. */
   int place(int hash) {
-    return Math.floorMod(self - hash, count);
+    Grid now = grid;
+    return Math.floorMod(now.self - hash, now.count);
   }
 
   /** This gateway's {@link #place} as a share of all, from 0 to below 1. */
   double rank(int hash) {
-    return (double) place(hash) / count;
+    return (double) place(hash) / grid.count;
   }
 
   void announce(Decision decision) {
@@ -99,8 +115,12 @@ final class PeerBroadcast {
   }
 
   void flush() {
-    send(own, row, !column.isEmpty());
-    send(passing, column, false);
+    List<String> gateways = present.get();
+    if (!gateways.equals(grid.gateways)) {
+      grid = Grid.of(gateways, network.self());
+    }
+    send(own, grid.row, !grid.column.isEmpty());
+    send(passing, grid.column, false);
   }
 
   private void send(News news, List<String> gateways, boolean passOn) {

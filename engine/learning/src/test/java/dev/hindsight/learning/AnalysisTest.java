@@ -62,7 +62,7 @@ class AnalysisTest {
             stores.loops(),
             () -> CompletableFuture.completedFuture(stores.catalog()),
             List.of("p0"),
-            List.of("g0"));
+            () -> List.of("g0"));
   }
 
   private static int small(int review) {

@@ -85,12 +85,13 @@ class DecidingTest {
     guardAmong(20);
     explorer =
         new Explorer(
-            laboratory, selector, guard, new SearchOrder(new PeerBroadcast(stores, List.of())));
+            laboratory, selector, guard, new SearchOrder(new PeerBroadcast(stores, List::of)));
   }
 
   private void guardAmong(int gateways) {
     PeerBroadcast peers =
-        new PeerBroadcast(stores, IntStream.range(1, gateways).mapToObj(it -> "g" + it).toList());
+        new PeerBroadcast(
+            stores, () -> IntStream.range(1, gateways).mapToObj(it -> "g" + it).toList());
     guard =
         new RegressionGuard(peers, shapes::get, decisions, selector, laboratory, log, () -> now);
   }

@@ -38,7 +38,7 @@ class HeavyLearningTest extends LearningParts {
 
   private final KnownShape shape = new KnownShape(query(0).shape(), KnownShape.Arrival.NEW);
   private final KnownClass knownClass = shape.knownClassOf(query(0));
-  private final PeerBroadcast peers = new PeerBroadcast(stores, List.of());
+  private final PeerBroadcast peers = new PeerBroadcast(stores, List::of);
   private final RegressionGuard guard =
       new RegressionGuard(peers, _ -> shape, decisions, selector, laboratory, log, Time::nanos);
   private final Explorer explorer =

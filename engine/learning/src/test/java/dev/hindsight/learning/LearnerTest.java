@@ -599,7 +599,7 @@ class LearnerTest {
             stores.loops(),
             () -> CompletableFuture.completedFuture(stores.catalog()),
             List.of("p0"),
-            GATEWAYS));
+            () -> GATEWAYS));
     return learners.getLast();
   }
 

@@ -29,7 +29,7 @@ class PeerBroadcastTest {
     for (int count : new int[] {1, 2, 9, 10, 11, 17, 140}) {
       List<String> names = IntStream.range(0, count).mapToObj("g%03d"::formatted).toList();
       peers.clear();
-      names.forEach(name -> peers.put(name, new PeerBroadcast(new Direct(name), names)));
+      names.forEach(name -> peers.put(name, new PeerBroadcast(new Direct(name), () -> names)));
       for (String maker : names) {
         heard.clear();
         peers.get(maker).announce(new Decisions().next("shape", 0, null, 0, "a reason"));
@@ -71,7 +71,7 @@ class PeerBroadcastTest {
     peers.clear();
     nowNanos = 0;
     for (String name : names) {
-      peers.put(name, new PeerBroadcast(new Direct(name), names));
+      peers.put(name, new PeerBroadcast(new Direct(name), () -> names));
       turns.put(name, new SearchOrder(peers.get(name)));
       if ((names.indexOf(name) + 1) % every == 0) {
         knownClasses.put(name, new KnownClass(new KnownShape(shape, KnownShape.Arrival.NEW), 0));

@@ -179,8 +179,7 @@ public final class Gateway implements AutoCloseable {
             settings.scratch().resolve("copies"));
     writer = new Writer(network, ledger, copies.holders(), settings.scratch());
     ServedCounts served = new ServedCounts();
-    learner =
-        Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways.get());
+    learner = Learner.start(engine, network, network.loops(), ledger::snapshot, planners, gateways);
     // A kept result has passed the gate, and ends when any store goes out of service.
     ResultCache results =
         new ResultCache(new OutageGate(learner), settings.copies()::uncopiedStores);
