@@ -48,7 +48,7 @@ class StatusBoardTest {
   @Test
   void aGatewayThatDoesNotWatchADeadOneComesToKnowOfItsSilence(@TempDir Path folder) {
     List<String> names = IntStream.range(0, 32).mapToObj(at -> "g" + at).toList();
-    StatusBoard board = new StatusBoard(networkOf("g0"), names, folder.resolve("g0"));
+    StatusBoard board = new StatusBoard(networkOf("g0"), () -> names, folder.resolve("g0"));
     assertFalse(board.watches("g3"));
 
     for (int round = 0; round < 100; round++) {
