@@ -71,9 +71,14 @@ public record Lookups(Call call, @Nullable Transaction transaction) {
     return new Dataset(List.of(graph), List.of());
   }
 
+  /** What {@link #hasTriples} asks. */
+  public static ParsedQuery existence() {
+    return Queries.parse("ASK { ?s ?p ?o }", null);
+  }
+
   public boolean hasTriples(Term graph) {
     List<Boolean> found = new ArrayList<>();
-    select(Queries.parse("ASK { ?s ?p ?o }", null), only(graph), _ -> found.add(true));
+    select(existence(), only(graph), _ -> found.add(true));
     return !found.isEmpty();
   }
 

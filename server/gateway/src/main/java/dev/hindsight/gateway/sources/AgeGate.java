@@ -3,11 +3,13 @@ package dev.hindsight.gateway.sources;
 import static java.util.Objects.requireNonNull;
 
 import dev.hindsight.catalog.Catalog;
+import dev.hindsight.catalog.GraphHomes;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.ScaledTime;
 import dev.hindsight.core.Term;
+import dev.hindsight.gateway.call.Lookups;
 import dev.hindsight.query.Query;
 import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultSink;
@@ -17,7 +19,8 @@ import java.util.List;
 
 /**
  * Fails a query that needs a store whose data is past its greatest age. It needs the store if one
- * of its patterns names a graph of that store, or a predicate that the store has.
+ * of its patterns names a graph of that store, or a predicate that the store has. Before its first
+ * refresh it may yet get any predicate, and from a dump any graph that has no store.
  */
 public record AgeGate(QueryRunner next, StatusBoard board) implements QueryRunner {
   @Override
@@ -29,7 +32,7 @@ public record AgeGate(QueryRunner next, StatusBoard board) implements QueryRunne
   public void check(Query query) {
     for (Source source : Source.allIn(query.catalog())) {
       if (source.order().maxAge() != null && isTooOld(source) && needs(query, source)) {
-        requireRefreshed(source);
+        requireRefreshed(query, source);
       }
     }
   }
@@ -46,9 +49,9 @@ public record AgeGate(QueryRunner next, StatusBoard board) implements QueryRunne
   }
 
   /** A refresh may have ended since this gateway last asked. */
-  private void requireRefreshed(Source source) {
+  private void requireRefreshed(Query query, Source source) {
     Fiber.await(board.ask(source.gateway()));
-    if (isTooOld(source)) {
+    if (isTooOld(source) && needs(query, source)) {
       throw new HindsightException(
           ErrorCode.NOT_READY,
           "store %s has not been refreshed from its source within %s; 'hindsight source list' says why"
@@ -56,19 +59,30 @@ public record AgeGate(QueryRunner next, StatusBoard board) implements QueryRunne
     }
   }
 
-  private static boolean needs(Query query, Source source) {
+  /** A write that makes a graph gives it its store, whatever a dump may have. */
+  private static boolean createsGraph(Query query) {
+    return query.transaction() != null && query.shape().equals(Lookups.existence().shape());
+  }
+
+  private boolean needs(Query query, Source source) {
     Catalog catalog = query.catalog();
     long store = source.storeIn(catalog).mask();
     // A standby has its data from the primary, and never asks the source.
     if ((query.stores() & store) == 0 || Standby.isFollowing(catalog)) {
       return false;
     }
+    boolean unknown = board.of(source).fresh() == null;
+    boolean anyGraph = unknown && source.order().dump() != null && !createsGraph(query);
     for (Pattern pattern : Pattern.allOf(query.shape())) {
       List<Term> graphs = pattern.graphs(query);
       Term predicate = pattern.predicate(query.parameters());
       if (graphs != null
-          ? graphs.stream().anyMatch(graph -> (catalog.holders(graph) & store) != 0)
-          : predicate == null || (catalog.summary().stores(predicate) & store) != 0) {
+          ? graphs.stream()
+              .anyMatch(
+                  graph ->
+                      (catalog.holders(graph) & store) != 0
+                          || (anyGraph && catalog.home(graph) == GraphHomes.NONE))
+          : unknown || predicate == null || (catalog.summary().stores(predicate) & store) != 0) {
         return true;
       }
     }

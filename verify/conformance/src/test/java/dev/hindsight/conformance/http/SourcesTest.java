@@ -251,6 +251,29 @@ class SourcesTest extends WithSource {
   }
 
   @Test
+  void aStoreThatWasNeverRefreshedMayHaveAnyPredicateOrNewGraph() {
+    String negation = "ASK { ?s <urn:other> ?o FILTER NOT EXISTS { ?s <urn:p> [] } }";
+    String inNewGraph = "ASK { GRAPH <urn:new> { ?s ?p ?o } }";
+    one.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s1> <urn:other> 1 } }").ok();
+    set(one, "dump", source.address() + "all.ttl", "maxAge", "1d").ok();
+
+    assertEquals("503 NOT_READY", two.query(negation).problem());
+    assertEquals("503 NOT_READY", two.query(inNewGraph).problem());
+    two.query("ASK { GRAPH <urn:store:b> { ?s <urn:p> ?o } }").ok();
+    two.send("PUT", "/data?store=b&graph=urn:put", "text/turtle", triples(0, 1)).ok();
+    two.send("POST", "/update?store=b", "application/sparql-update", "CREATE GRAPH <urn:made>")
+        .ok();
+
+    refresh(one).ok();
+    two.query(negation).ok();
+    two.query(inNewGraph).ok();
+
+    set(one, "endpoint", endpoint(), "maxAge", "1d").ok();
+    assertEquals("503 NOT_READY", two.query("ASK { ?s <urn:unheard> ?o }").problem());
+    two.query(inNewGraph).ok();
+  }
+
+  @Test
   void queriesThatNeedDataPastItsAgeFail() {
     one.update("INSERT DATA { GRAPH <urn:store:b> { <urn:s> <urn:other> 1 } }").ok();
     set(one, "endpoint", endpoint(), "maxAge", "1d").ok();
