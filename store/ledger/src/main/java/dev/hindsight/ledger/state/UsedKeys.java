@@ -62,6 +62,8 @@ public final class UsedKeys {
 
   private boolean readsDates;
 
+  private boolean leavesExpired;
+
   /** The leader's time at the last entry. */
   private long clock;
 
@@ -83,6 +85,7 @@ public final class UsedKeys {
   void followLevel(int level) {
     keepsExpired = level >= Release.SECOND_LEVEL;
     readsDates = level >= Release.THIRD_LEVEL;
+    leavesExpired = level >= Release.FOURTH_LEVEL;
   }
 
   void setClock(long millis) {
@@ -249,6 +252,9 @@ public final class UsedKeys {
             datedExpiredThrough = Math.max(datedExpiredThrough, version.applyAsLong(0));
             return;
           }
+          if (wouldOnlyDisplace(key)) {
+            return;
+          }
           KeyUse use =
               new KeyUse(version.applyAsLong(given.marked()), given.fingerprint(), given.stores());
           KeyUse known = Objects.requireNonNullElse(find(key), use);
@@ -264,6 +270,18 @@ public final class UsedKeys {
             early.put(key, merged.and(use.stores()));
           }
         });
+  }
+
+  /**
+   * Whether a key has expired, and would come back only in place of another. A table that is given
+   * twice would then expire each of its keys in turn, and as many older ones would be forgotten.
+   */
+  private boolean wouldOnlyDisplace(KeyHash key) {
+    return leavesExpired
+        && restored.size() >= REMEMBERED_KEYS
+        && expired.contains(key.high())
+        && find(key) == null
+        && !isEarly(key);
   }
 
   /**

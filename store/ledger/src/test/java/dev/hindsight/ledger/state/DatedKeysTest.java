@@ -115,6 +115,26 @@ class DatedKeysTest {
     assertOnlyNewKeysApply();
   }
 
+  /** A restore gives all keys, and then each store's once more. */
+  @Test
+  void aKeyThatHasFallenDueSinceTheBackupDoesNotPushOutTheOthers() {
+    write(FUTURE);
+    IntStream.range(0, UsedKeys.REMEMBERED_KEYS).forEach(key -> write("key-" + key));
+    byte[] table = state.keysToSave(Long.MAX_VALUE);
+    byte[] bare =
+        KeyTable.select(
+            table, KeyTable.KEY_BYTES, IntStream.range(0, table.length / KeyTable.KEY_BYTES));
+    state = begin(Release.FOURTH_LEVEL);
+    state.execute(new Command.Tick(), 2);
+    state.stamp(0, NOW + 2 * YEAR);
+    state.execute(new Command.Remember(RestoredKeys.ofBare(bare, 0)), 2);
+    state.execute(new Command.Remember(RestoredKeys.ofBare(bare, 1)), 2);
+
+    assertEquals(1, state.expiredKeysToSave(Long.MAX_VALUE).length / Long.BYTES);
+    assertInstanceOf(Outcome.Duplicate.class, write("key-0"));
+    assertRefused(KeyDates.TOO_OLD, write(FUTURE));
+  }
+
   @Test
   void aChangeStreamThatIsReadTooLateForItsKeysStillCoversThem() {
     write(OLD);
