@@ -35,10 +35,23 @@ public final class RequestMemory extends MemoryAccount implements AutoCloseable 
     return new RequestMemory(process, true);
   }
 
-  /** A holding that ends with the request, if not before. */
+  /** A holding that ends with the request, or with the run of it that has taken it. */
   public Holding hold() {
     kept.add(open());
     return kept.getLast();
+  }
+
+  /** How many have been {@linkplain #hold taken}. */
+  public int holdings() {
+    return kept.size();
+  }
+
+  /** Ends all but the first so many holdings, and any answer that has begun. */
+  public void rewindTo(int holdings) {
+    while (kept.size() > holdings) {
+      kept.removeLast().close();
+    }
+    answering = false;
   }
 
   /**

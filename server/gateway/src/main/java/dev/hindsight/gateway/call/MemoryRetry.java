@@ -11,6 +11,7 @@ import dev.hindsight.gateway.admission.Permits;
 import dev.hindsight.gateway.admission.Thresholds;
 import dev.hindsight.gateway.http.Exchange;
 import dev.hindsight.gateway.http.Recipient;
+import dev.hindsight.gateway.http.RunScope;
 import dev.hindsight.wire.Fiber;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -56,6 +57,7 @@ final class MemoryRetry {
     try {
       while (true) {
         long mark = job.mark();
+        RunScope scope = new RunScope(exchange);
         try {
           return work.get();
         } catch (HindsightException lack) {
@@ -65,7 +67,7 @@ final class MemoryRetry {
           if (!beginsAgainAfter(lack)) {
             throw lack;
           }
-          exchange.answerRoom().free();
+          scope.undo();
           forget.run();
           job.runs().endRuns(false);
           job.endMemoryTurn();

@@ -61,7 +61,7 @@ final class OutsideWaits implements AutoCloseable {
     this.exchange = exchange;
     this.client = client;
     this.stepAside = stepAside;
-    memory = exchange.memory().hold();
+    memory = exchange.memory().open();
   }
 
   <T> T await(String address, Supplier<T> wait) {
@@ -124,6 +124,7 @@ final class OutsideWaits implements AutoCloseable {
 
   @Override
   public void close() {
+    memory.close();
     if (giveBack != null) {
       giveBack.run();
     }

@@ -46,6 +46,9 @@ enum ContentCoding {
     }
   };
 
+  /** Its native library cannot be loaded from a temporary folder that is mounted noexec. */
+  private static final boolean HAS_ZSTD = io.netty.handler.codec.compression.Zstd.isAvailable();
+
   private static final int ZSTD_LEVEL = 1;
   private static final int ZSTD_WINDOW_BITS = 17;
   private static final int GZIP_BUFFER_BYTES = 8 << 10;
@@ -81,7 +84,7 @@ enum ContentCoding {
   static @Nullable ContentCoding chosenBy(String accepted) {
     Preferences wishes = new Preferences(accepted);
     double gzip = wishes.score("gzip");
-    double zstd = wishes.names("zstd") ? wishes.score("zstd") : 0;
+    double zstd = wishes.names("zstd") && HAS_ZSTD ? wishes.score("zstd") : 0;
     double best = Math.max(gzip, zstd);
     if (best == 0 || (wishes.names("identity") && wishes.score("identity") > best)) {
       return null;

@@ -68,6 +68,7 @@ public final class Exchange {
   private @Nullable CompletableFuture<?> awaited;
   private @Nullable Deadline deadline;
   private boolean hasLeftConnection;
+  private boolean hasRested;
 
   private @Nullable ErrorCode outcome;
   private @Nullable HindsightException failed;
@@ -194,9 +195,12 @@ public final class Exchange {
     return connection.peer();
   }
 
-  /** When a trusted proxy says that it received the request, by its own clock. */
+  /**
+   * When a trusted proxy says that it received the request, by its own clock. Empty once it has
+   * {@linkplain #arriveAgain rested}, which was no wait in that proxy.
+   */
   public OptionalLong proxyStartNanos() {
-    String start = forwardedClient == null ? null : request.start();
+    String start = forwardedClient == null || hasRested ? null : request.start();
     return start == null ? OptionalLong.empty() : RequestStart.nanosOf(start);
   }
 
@@ -444,6 +448,7 @@ public final class Exchange {
   public void arriveAgain() {
     arrivalNanos = Time.nanos();
     unseenNanos = 0;
+    hasRested = true;
     memory.pass();
   }
 

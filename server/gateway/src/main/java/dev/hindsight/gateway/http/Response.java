@@ -82,6 +82,14 @@ public final class Response {
     return headers.get(AsciiString.of(name));
   }
 
+  CharSequence[] saveHeaders() {
+    return headers.save();
+  }
+
+  void restoreHeaders(CharSequence[] saved) {
+    headers.restore(saved);
+  }
+
   /** Sets what runs each wait for a slow client. */
   public void whenStalled(Consumer<Runnable> waiter) {
     stalled = waiter;

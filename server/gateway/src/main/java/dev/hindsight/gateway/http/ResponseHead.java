@@ -43,6 +43,15 @@ final class ResponseHead {
     }
   }
 
+  CharSequence[] save() {
+    return Arrays.copyOf(namesAndValues, size);
+  }
+
+  void restore(CharSequence[] saved) {
+    size = saved.length;
+    System.arraycopy(saved, 0, namesAndValues, 0, size);
+  }
+
   @Nullable String get(AsciiString name) {
     int at = indexOf(name);
     return at < 0 ? null : namesAndValues[at + 1].toString();

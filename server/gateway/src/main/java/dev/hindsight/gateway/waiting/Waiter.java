@@ -33,7 +33,7 @@ final class Waiter {
    * Begins a wait.
    *
    * @param call gives the caller and the exchange
-   * @param watch null if the last run was refused, so that it is due after its pause
+   * @param watch null if it is due after its pause, as when the last run was refused
    * @param readable the mask of the stores that the caller could read in the last run
    */
   Waiter(

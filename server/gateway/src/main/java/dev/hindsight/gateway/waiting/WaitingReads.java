@@ -13,9 +13,11 @@ import dev.hindsight.core.Time;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.call.ReadScope;
 import dev.hindsight.gateway.http.ClientShares;
 import dev.hindsight.gateway.http.Conditions;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.http.RunScope;
 import dev.hindsight.gateway.results.Answer;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.query.cache.ResultCache;
@@ -164,9 +166,9 @@ public final class WaitingReads {
       boolean isLast = Time.nanos() - endNanos >= 0 || exchange.isDraining();
       try (Call call = first.nextRun()) {
         call.require(Right.READ);
-        Runnable forgetParsed = call.parser().mark();
-        Catalog heard = call.backend().ledger().latest();
-        Catalog before = heard != null ? heard : call.catalog();
+        RunScope scope = new RunScope(exchange);
+        Catalog latest = call.backend().ledger().latest();
+        Catalog heard = latest != null ? latest : call.catalog();
         long readable = call.visibleStores();
         Answer answer;
         try {
@@ -176,7 +178,7 @@ public final class WaitingReads {
             throw failure;
           }
           call.failed(failure);
-          forgetParsed.run();
+          scope.undo();
           long pauseNanos = PAUSE_NANOS << Math.min(refusals++, MOST_DOUBLINGS);
           return Optional.of(
               new Waiter(first, null, read::isSameAt, readable, pauseNanos, endNanos));
@@ -187,18 +189,14 @@ public final class WaitingReads {
           return Optional.empty();
         }
         boolean entails = !call.queries().entailment().isNone();
-        Watch watch =
-            entails
-                ? ofAll(call, answer.query(), before)
-                : Objects.requireNonNullElseGet(
-                    answer.watch(), () -> widely(call, answer.query(), before));
-        List<Term> schema = entails ? SchemaGraphs.in(before) : null;
+        Watch watch = watchOf(call, answer, entails, heard);
+        List<Term> schema = entails ? SchemaGraphs.in(heard) : null;
         Predicate<Catalog> isSame =
             later ->
                 read.isSameAt(later)
                     && (!entails || Objects.equals(schema, SchemaGraphs.in(later)));
         answer.discard();
-        forgetParsed.run();
+        scope.undo();
         return Optional.of(
             new Waiter(first, watch, isSame, readable, wasWoken ? PAUSE_NANOS : 0, endNanos));
       }
@@ -214,18 +212,40 @@ public final class WaitingReads {
           && !exchange.response().isCommitted();
     }
 
-    /** Any write may change a schema or links, and with them what a query reads. */
-    private Watch ofAll(Call call, @Nullable ParsedQuery query, Catalog before) {
+    /** Null if nothing can tell when the answer changes, so that it is simply computed again. */
+    private @Nullable Watch watchOf(Call call, Answer answer, boolean entails, Catalog heard) {
+      if (!entails && answer.watch() != null) {
+        return answer.watch();
+      }
+      // It is from a view or another gateway, or the cache has had no part in it.
+      Catalog before = noNewerThanAnswer(call, heard);
+      if (before == null) {
+        return null;
+      }
+      ParsedQuery query = Objects.requireNonNullElse(answer.query(), Lookups.allQuads());
+      Watch own = results.watch(query.shape(), query.parameters(), before, call.readStores());
+      if (!entails && query.form() != ParsedQuery.Form.DESCRIBE) {
+        return own;
+      }
+      // Any write may change a description, a schema or links.
       ParsedQuery all = Lookups.allQuads();
-      Watch watch = results.watch(all.shape(), all.parameters(), before, call.rights().read());
-      return widely(call, query, before).dependsOnDataAlone() ? watch : watch.andOnMoreThanData();
+      long stores = entails ? call.rights().read() : call.readStores();
+      Watch wide = results.watch(all.shape(), all.parameters(), before, stores);
+      return own.dependsOnDataAlone() ? wide : wide.andOnMoreThanData();
     }
 
-    /** For an answer from a view or another gateway, or one that the cache has had no part in. */
-    private Watch widely(Call call, @Nullable ParsedQuery query, Catalog before) {
-      ParsedQuery reads =
-          query == null || query.form() == ParsedQuery.Form.DESCRIBE ? Lookups.allQuads() : query;
-      return results.watch(reads.shape(), reads.parameters(), before, call.readStores());
+    /** Another gateway may have answered from an older snapshot than this one had heard of. */
+    private @Nullable Catalog noNewerThanAnswer(Call call, Catalog heard) {
+      String version = exchange.response().header(Call.VERSION);
+      if (version == null || call.scope().version() != ReadScope.NEWEST) {
+        return heard;
+      }
+      try {
+        long oldest = Math.min(heard.version(), Long.parseLong(version));
+        return call.backend().catalogAt(oldest, heard, call.readStores());
+      } catch (HindsightException _) {
+        return null; // A shard has been split or dropped in between.
+      }
     }
   }
 }

@@ -50,6 +50,7 @@ abstract class OnOneCall {
   private final Backend backend;
   volatile Function<Call, Object> steps = _ -> "";
   volatile Admission.Kind kind = Admission.Kind.LIGHT;
+  volatile Catalog latest = Catalog.of(Layout.EMPTY);
   volatile long version = 1;
   volatile long ledgerMillis;
   volatile boolean ledgerAway;
@@ -64,7 +65,7 @@ abstract class OnOneCall {
                 (_, method, _) ->
                     switch (method.getName()) {
                       case "snapshot", "snapshotUnlessBehind" -> snapshot();
-                      case "latest" -> Catalog.of(Layout.EMPTY);
+                      case "latest" -> latest;
                       case "isBehind" -> false;
                       default -> null;
                     });

@@ -180,6 +180,28 @@ class BalancerFilesTest extends OnSmallCluster {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/sparql?query=x, '', @minutes",
+    "/sparql?query=x&timeout=5, '', @seconds",
+    "/api/panel?drug=x, '', @minutes",
+    "/api/panel?timeout=5, 'respond-async, wait=200', @waiting",
+    "/sparql?query=x, wait=240, @waiting",
+    "/sparql?query=x&timeout=999, wait=240, @days",
+    "/data?graph=urn:g, '', @days",
+    "/changes?since=1&wait=600, '', @days"
+  })
+  void nginxBearsSilenceForAsLongAsARequestMayTake(String target, String prefer, String expected)
+      throws IOException {
+    int port = TestCluster.freePorts();
+    UnaryOperator<String> showsItsChoice =
+        text -> text.replaceFirst("try_files \"\" (\\S+);", "return 200 $1;");
+    try (var _ = start("nginx", port, port + 1, showsItsChoice)) {
+      Client through = new Client("http://127.0.0.1:" + port, List.of());
+      assertEquals(expected, through.with("Prefer", prefer).get(target).body());
+    }
+  }
+
   /** One that was just connecting to it when it is marked down would end with no status. */
   @Test
   void haproxyAvoidsADeadGatewayBeforeItFailsItsRequests() throws Exception {

@@ -1,5 +1,6 @@
 package dev.hindsight.conformance.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -8,7 +9,9 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.wire.Fiber;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
@@ -214,6 +217,58 @@ class ConditionalReadsTest {
     assertEquals(runs, metric(two, "hindsight_waiting_read_runs_total"));
     insert("a", "<urn:s> <urn:p> 7");
     assertEquals(4, waiting.join().ok().json().at("/results/bindings").size());
+  }
+
+  private void runAgainInVain(int times) {
+    for (int run = 0; run < times; run++) {
+      long before = metric(two, "hindsight_waiting_read_runs_total");
+      insert("a", "<urn:other%d> <urn:long> 'short'".formatted(before));
+      SmallCluster.await(() -> metric(two, "hindsight_waiting_read_runs_total") > before);
+      awaitWaiting(1);
+    }
+  }
+
+  @Test
+  void aLaterRunHasTheHeadersAndTheMemoryOfTheFirst() throws IOException {
+    String text = "x".repeat(1000);
+    insert(
+        "a",
+        IntStream.range(0, 1300)
+            .mapToObj(n -> "<urn:s%d> <urn:long> '%s'".formatted(n, text))
+            .collect(Collectors.joining(" . ")));
+    String target = target("SELECT * { ?s <urn:long> ?o FILTER(STRLEN(?o) > 9) }") + "&cache=off";
+    String tag = two.with("If-None-Match", "\"none\"").get(target).ok().header("ETag");
+    URI gateway = URI.create(two.url());
+    try (Socket socket = new Socket(gateway.getHost(), gateway.getPort())) {
+      String request =
+          "GET %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nIf-None-Match: %s\r\nPrefer: wait=150\r\nAccept-Encoding: zstd\r\n\r\n";
+      socket.getOutputStream().write(request.formatted(target, ROOT, tag).getBytes(US_ASCII));
+      awaitWaiting(1);
+      runAgainInVain(2);
+      long held = metric(two, "hindsight_memory_held_bytes");
+      runAgainInVain(16);
+      // Each run's compressor is booked at a mebibyte.
+      SmallCluster.await(() -> metric(two, "hindsight_memory_held_bytes") < held + (8 << 20));
+      insert("a", "<urn:s> <urn:long> '" + text + "'");
+
+      List<String> head =
+          new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+              .lines()
+              .takeWhile(line -> !line.isEmpty())
+              .toList();
+      assertEquals("HTTP/1.1 200 OK", head.getFirst());
+      assertEquals(head.stream().distinct().toList(), head);
+    }
+  }
+
+  @Test
+  void aDescriptionThatDependsOnTheTimeRunsAgainWithNoWrite() {
+    String target = target("DESCRIBE ?s { ?s <urn:q> ?o FILTER(YEAR(NOW()) > 2000) }");
+    CompletableFuture<Client.Reply> reply = waiting(two, target);
+    long before = metric(two, "hindsight_waiting_read_runs_total");
+    SmallCluster.await(() -> metric(two, "hindsight_waiting_read_runs_total") >= before + 2);
+    insert("a", "<urn:t> <urn:q> 2");
+    assertEquals(200, reply.join().status());
   }
 
   @Test
