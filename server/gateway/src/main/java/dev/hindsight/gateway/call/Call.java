@@ -400,7 +400,6 @@ public final class Call implements AutoCloseable {
    * is no longer charged after it, so the work must not keep that.
    */
   public <T> T carryThrough(Supplier<T> work) {
-    Runnable forgetParsed = parser.mark();
     return new MemoryRetry(
             exchange,
             job,
@@ -409,7 +408,6 @@ public final class Call implements AutoCloseable {
         .run(
             work,
             () -> {
-              forgetParsed.run();
               // Requests that each kept half of their links would wait for each other for ever.
               queries.close();
               catalog = null;

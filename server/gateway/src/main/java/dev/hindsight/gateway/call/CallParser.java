@@ -5,8 +5,6 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.MemoryAccount;
 import dev.hindsight.sparql.ParseMeter;
 import dev.hindsight.wire.Fiber;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -17,16 +15,14 @@ public final class CallParser {
   public static final int LONG_TEXT_CHARACTERS = 8 << 10;
 
   private final Call call;
-  private final List<MemoryAccount.Holding> parses = new ArrayList<>(1);
 
   CallParser(Call call) {
     this.call = call;
   }
 
-  /** Runs a parser. What it builds is charged until the request ends. */
+  /** Runs a parser. What it builds is charged until this run of the request ends. */
   public <T> T parse(String source, Supplier<T> parser) {
     MemoryAccount.Holding parsed = call.exchange().memory().hold();
-    parses.add(parsed);
     try {
       LongConsumer meter = parsed::add;
       LongConsumer untilDeadline =
@@ -42,9 +38,7 @@ public final class CallParser {
 
   /** For making a text to parse. What is charged to it stays so for as long as a parse does. */
   public Budget budget() {
-    MemoryAccount.Holding made = call.exchange().memory().hold();
-    parses.add(made);
-    return Budget.of(made, () -> call.deadline().check());
+    return Budget.of(call.exchange().memory().hold(), () -> call.deadline().check());
   }
 
   /** Here if its text is short, and otherwise on another thread. */
@@ -62,15 +56,5 @@ public final class CallParser {
                               return parser.get();
                             },
                             call.backend().parsers())));
-  }
-
-  /** Returns what ends the charge for all that is parsed from now on. */
-  public Runnable mark() {
-    int before = parses.size();
-    return () -> {
-      while (parses.size() > before) {
-        parses.removeLast().close();
-      }
-    };
   }
 }

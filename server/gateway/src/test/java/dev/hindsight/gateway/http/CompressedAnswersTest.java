@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,30 @@ class CompressedAnswersTest {
           .getBytes(UTF_8);
 
   private final AtomicLong bookedBytes = new AtomicLong();
+
+  /** What runs in a process that cannot load the library. */
+  static final class Chooser {
+    private Chooser() {}
+
+    static void main() {
+      System.out.print(ContentCoding.chosenBy("gzip, deflate, br, zstd"));
+    }
+  }
+
+  @Test
+  void withoutItsNativeLibraryZstdIsNotChosen() throws IOException {
+    Process chooser =
+        new ProcessBuilder(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-DZstdNativePath=/no/such/library",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Chooser.class.getName())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    String said = new String(chooser.getInputStream().readAllBytes(), UTF_8);
+    assertTrue(said.endsWith("GZIP"), said);
+  }
 
   private void answer(Exchange exchange) {
     Response response = exchange.response();

@@ -241,8 +241,9 @@ class ConditionalReadsTest {
     URI gateway = URI.create(two.url());
     try (Socket socket = new Socket(gateway.getHost(), gateway.getPort())) {
       String request =
-          "GET %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nIf-None-Match: %s\r\nPrefer: wait=150\r\nAccept-Encoding: zstd\r\n\r\n";
-      socket.getOutputStream().write(request.formatted(target, ROOT, tag).getBytes(US_ASCII));
+          "GET %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nIf-None-Match: %s\r\nPrefer: wait=150\r\nAccept-Encoding: zstd\r\n\r\n"
+              .formatted(target, ROOT, tag);
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
       awaitWaiting(1);
       runAgainInVain(2);
       long held = metric(two, "hindsight_memory_held_bytes");
