@@ -2,10 +2,12 @@ package dev.hindsight.ledger;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.FollowedStores;
 import dev.hindsight.catalog.QuerySettings;
 import dev.hindsight.catalog.SchemaGraphs;
 import dev.hindsight.catalog.ShardingSettings;
 import dev.hindsight.catalog.Standby;
+import dev.hindsight.core.Release;
 import java.util.stream.Stream;
 
 /**
@@ -44,12 +46,14 @@ public final class LastingSettings {
         .filter(
             setting ->
                 Stream.of(
-                        KEY_SALT_PREFIX,
-                        REVOKED_PREFIX,
-                        ShardingSettings.PREFIX,
-                        QuerySettings.PREFIX,
-                        SchemaGraphs.SETTING,
-                        Standby.SETTING)
-                    .anyMatch(setting.key()::startsWith));
+                            KEY_SALT_PREFIX,
+                            REVOKED_PREFIX,
+                            ShardingSettings.PREFIX,
+                            QuerySettings.PREFIX,
+                            SchemaGraphs.SETTING,
+                            Standby.SETTING)
+                        .anyMatch(setting.key()::startsWith)
+                    || (catalog.level() >= Release.FOURTH_LEVEL
+                        && setting.key().startsWith(FollowedStores.PREFIX)));
   }
 }

@@ -80,7 +80,7 @@ public record Shell(int status, String out, String error) {
   }
 
   /** Checks that the command fails with one line that has these words. */
-  static void failsWith(String words, Object... arguments) {
+  public static void failsWith(String words, Object... arguments) {
     Shell shell = run(arguments);
     assertNotEquals(0, shell.status, shell.out);
     assertEquals(1, shell.error.lines().count(), shell.error);

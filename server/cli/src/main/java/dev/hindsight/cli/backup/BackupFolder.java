@@ -35,6 +35,9 @@ final class BackupFolder {
   /** This empty file takes a chain out of the backup in one step, before its files go. */
   private static final String EXPIRED = "expired";
 
+  /** The writer's two threads both change the {@link Contents}. */
+  private static final Object LISTING = new Object();
+
   private final Path folder;
   private final Map<Path, Known> known = new HashMap<>();
 
@@ -86,8 +89,16 @@ final class BackupFolder {
 
   /** Those whose manifest is whole, the newest first, each read only when it is reached. */
   Iterable<Chain> chains() throws IOException {
-    List<Path> finished = finished();
-    return () -> finished.stream().flatMap(this::unlessDamaged).iterator();
+    return chainsIn(finished());
+  }
+
+  /** The same without those that have been added since one was the newest. */
+  Iterable<Chain> chainsUpTo(Chain last) throws IOException {
+    return chainsIn(finished().stream().dropWhile(place -> !place.equals(last.folder())).toList());
+  }
+
+  private Iterable<Chain> chainsIn(List<Path> places) {
+    return () -> places.stream().flatMap(this::unlessDamaged).iterator();
   }
 
   private Stream<Chain> unlessDamaged(Path place) {
@@ -193,6 +204,7 @@ final class BackupFolder {
     Folders.delete(place);
     Files.move(staging(), place, StandardCopyOption.ATOMIC_MOVE);
     Folders.sync(folder);
+    listContents();
     return place;
   }
 
@@ -201,10 +213,15 @@ final class BackupFolder {
   }
 
   void expire(List<Path> places) throws IOException {
-    for (Path place : places) {
-      openPrivate(place.resolve(EXPIRED)).close();
-      Folders.sync(place);
-      known.remove(place);
+    NavigableMap<Integer, Path> expiring = places();
+    expiring.values().retainAll(places);
+    synchronized (LISTING) {
+      contents().remove(expiring.keySet());
+      for (Path place : places) {
+        openPrivate(place.resolve(EXPIRED)).close();
+        Folders.sync(place);
+        known.remove(place);
+      }
     }
   }
 
@@ -230,8 +247,65 @@ final class BackupFolder {
     return Files.isDirectory(folder) ? nextPlace().resolve(Backup.DATA).toFile().length() : 0;
   }
 
-  @Nullable Origin origin() {
+  /** For the writer, once the newest chain is up to date. */
+  void listContents() throws IOException {
+    synchronized (LISTING) {
+      contents().add(finished());
+    }
+  }
+
+  Contents contents() {
+    return new Contents(folder);
+  }
+
+  /** Null for a backup that is not known to have had one. */
+  @Nullable Origin origin() throws IOException {
+    contents().requireOrigin();
     return Origin.read(folder);
+  }
+
+  /** For the writer, which makes a new one. */
+  @Nullable Origin originUnlessLost() {
+    try {
+      return Origin.read(folder);
+    } catch (Damaged _) {
+      return null;
+    }
+  }
+
+  /** Says what a backup without an origin lacks. Nothing else shows whether it once had one. */
+  void tellIfWithoutOrigin() throws IOException {
+    if (origin() == null) {
+      System.err.printf(
+          "%s has no file '%s', so it gives no --no-copy, --schema, sources or named queries. Only a backup of release 0.4.0 or before is whole without it.%n",
+          folder, Origin.NAME);
+    }
+  }
+
+  /** Null if it is damaged, or of a release whose backups could not grow. */
+  @Nullable Head newestHeadIfWhole() throws IOException {
+    try {
+      Head head = newest().head();
+      return head.eras().isEmpty() ? null : head;
+    } catch (Damaged _) {
+      return null;
+    }
+  }
+
+  /** Throws {@link Damaged} if it is seen to have lost its origin, a chain or a chain's changes. */
+  void requireAllParts() throws IOException {
+    contents().requireAll();
+    if (contents().exists()) {
+      return;
+    }
+    // Chains are numbered in turn, and a backup that is trimmed loses its first ones.
+    NavigableMap<Integer, Path> places = places();
+    places.values().retainAll(finished());
+    for (int number : places.headMap(places.lastKey()).keySet()) {
+      if (!places.containsKey(number + 1)) {
+        throw new Damaged(folder + " lacks " + BASE + (number + 1), -1);
+      }
+    }
   }
 
   void note(Origin origin) throws IOException {

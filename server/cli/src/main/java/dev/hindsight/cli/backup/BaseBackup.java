@@ -32,7 +32,18 @@ import org.jspecify.annotations.Nullable;
  * @param store the only one, or null for all
  * @param eras those of the cluster that is meant
  */
-record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> eras) {
+record BaseBackup(
+    GatewayClient client, SettingsReader settings, @Nullable String store, Map<Long, Long> eras) {
+  /** A base, and the settings at its version. */
+  record Taken(Backup manifest, SettingsReader.Snapshot settings) {}
+
+  /** The settings changed as the export began, so it is not known which are of its version. */
+  private static final class SettingsChanged extends HindsightException {
+    SettingsChanged() {
+      super(ErrorCode.NOT_READY, "the settings changed as the backup began");
+    }
+  }
+
   static JsonNode listing(GatewayClient client) {
     return Transfers.remote(() -> Backup.listing(client));
   }
@@ -41,7 +52,7 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
    * The caller finishes it by {@link Backup#write}. Replicas give rows in different orders, so
    * nothing of a broken export can be used again.
    */
-  Backup takeInto(Path folder) throws IOException {
+  Taken takeInto(Path folder) throws IOException {
     Path data = Folders.create(folder).resolve(Backup.DATA);
     try {
       return save(data);
@@ -55,19 +66,29 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
     }
   }
 
-  private Backup save(Path data) throws IOException {
+  /** An export of the newest version is the cheaper, so it is tried first. */
+  private Taken save(Path data) throws IOException {
+    try {
+      return save(data, false);
+    } catch (SettingsChanged _) {
+      return save(data, true);
+    }
+  }
+
+  private Taken save(Path data, boolean atVersionOfSettings) throws IOException {
     JsonNode before = listing(client);
-    Long last = before.path("retired").asBoolean() ? before.path("version").asLong() : null;
     long askedMillis = Time.epochMillis();
+    SettingsReader.Snapshot saved = settings.read();
+    Long last = atVersionOfSettings || before.path("retired").asBoolean() ? saved.version() : null;
     Backup manifest;
     // The file comes first, so that a disk which refuses it costs the cluster no export.
     try (OutputStream out =
             new Gzip(Channels.newOutputStream(BackupFolder.openPrivate(data).truncate(0)));
-        Export export = Transfers.remote(() -> new Export(client, store, last));
+        Export export = Transfers.remote(() -> Export.forBackup(client, store, last));
         Progress progress = new Progress()) {
       // Beside the data, which may take hours, while the cluster still knows all about the version.
       FutureTask<Backup> description =
-          new FutureTask<>(() -> describe(export, before, askedMillis));
+          new FutureTask<>(() -> describe(export, before, saved, askedMillis));
       Thread.startVirtualThread(description);
       try {
         byte[] buffer = new byte[Gzip.BUFFER_BYTES];
@@ -82,7 +103,7 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
         description.cancel(true);
       }
     }
-    return manifest.asBase(manifest.millis(), manifest.eras(), Files.size(data));
+    return new Taken(manifest.asBase(manifest.millis(), manifest.eras(), Files.size(data)), saved);
   }
 
   private static Backup resultOf(Future<Backup> description) throws IOException {
@@ -99,9 +120,17 @@ record BaseBackup(GatewayClient client, @Nullable String store, Map<Long, Long> 
     }
   }
 
-  private Backup describe(Export export, JsonNode before, long askedMillis) throws IOException {
+  private Backup describe(
+      Export export, JsonNode before, SettingsReader.Snapshot saved, long askedMillis)
+      throws IOException {
     long answeredMillis = Time.epochMillis();
     long version = export.version();
+    if (version != saved.version()
+        && !Transfers.withRetries("Asking again", settings::read)
+            .settings()
+            .equals(saved.settings())) {
+      throw new SettingsChanged();
+    }
     JsonNode keys =
         Transfers.withRetries(
             "Asking again",

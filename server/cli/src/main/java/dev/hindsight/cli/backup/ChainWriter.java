@@ -39,21 +39,22 @@ final class ChainWriter {
     head = next;
   }
 
-  /** Saves an answer to its end. */
-  void append(ChangesAnswer stream) throws IOException {
+  /** Saves an answer to its end. It has every write that was acknowledged by a time of day. */
+  void append(ChangesAnswer stream, long askedMillis) throws IOException {
     chain.requireFiles(head);
     ChangeLine line = stream.nextLine();
     while (line != null || head.through() < stream.through()) {
-      appendBatch(line, stream);
+      appendBatch(line, stream, askedMillis);
       line = stream.nextLine();
     }
     // Also an earlier time, since the last may have come from a clock that was ahead.
-    if (head.millis() != stream.askedMillis()) {
-      move(head.asOf(stream.askedMillis()));
+    if (head.millis() != askedMillis) {
+      move(head.asOf(askedMillis));
     }
   }
 
-  private void appendBatch(@Nullable ChangeLine first, ChangesAnswer stream) throws IOException {
+  private void appendBatch(@Nullable ChangeLine first, ChangesAnswer stream, long askedMillis)
+      throws IOException {
     boolean full = head.bytes() >= FILE_BYTES;
     long file = full ? head.through() : head.file();
     long start = full ? 0 : head.bytes();
@@ -75,7 +76,7 @@ final class ChainWriter {
       if (start == 0) {
         Folders.sync(Chain.changesIn(chain.folder()));
       }
-      long millis = through == stream.through() ? stream.askedMillis() : head.millis();
+      long millis = through == stream.through() ? askedMillis : head.millis();
       move(new Head(through, millis, file, channel.position(), earlierBytes, head.eras()));
     }
   }

@@ -34,7 +34,7 @@ record ClusterSource(GatewayClient client, @Nullable String store) implements So
         }
       }
     }
-    return selection.lastWrite();
+    return selection.wanted();
   }
 
   @Override

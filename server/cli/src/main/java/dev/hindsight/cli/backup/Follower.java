@@ -30,8 +30,8 @@ final class Follower {
   private final StandbyClient standby;
   private final BackupFolder folder;
   private final StandbySteps steps;
+  private final StandbySettings settings;
   private @Nullable ChainReader reader;
-  private @Nullable Origin given;
   private @Nullable List<String> noted;
 
   /** The standby's version at the last look. */
@@ -47,6 +47,7 @@ final class Follower {
     this.folder = folder;
     standby = new StandbyClient(client);
     steps = new StandbySteps(standby);
+    settings = new StandbySettings(standby);
   }
 
   /** Returns once the standby has been promoted. */
@@ -151,19 +152,27 @@ final class Follower {
         && head.through() <= state.version();
   }
 
-  /** Applies all that the backup has now, and gives the standby's state. */
+  /**
+   * Applies all that the backup has now, and gives the standby's state. It goes no further than the
+   * head that it reads first, since the origin may lack the settings of a later one.
+   */
   Standby catchUp() throws IOException {
-    Head goal = followed().head();
+    Chain newest = followed();
+    folder.contents().requireNewest();
+    Head goal = newest.head();
     Origin origin = folder.origin();
     return standby.advance(
         status -> {
           status.requireAvailable();
           Standby state = status.required();
           heldVersion = state.version();
-          if (origin != null && !origin.equals(given)) {
-            requireSamePrimary(state);
-            origin.giveSettings(standby.stepping(state, state), given);
-            given = origin;
+          SavedSettings wanted =
+              origin == null || isPast(goal, state) ? null : origin.settingsAt(goal);
+          if (wanted != null) {
+            if (!goal.eras().containsKey(state.era())) {
+              requireSamePrimary(state);
+            }
+            settings.giveBeforeData(wanted, state);
           }
           if (origin != null && state.era() != 0 && !origin.addresses().equals(noted)) {
             if (!origin.addresses().equals(status.primary())) {
@@ -171,8 +180,19 @@ final class Follower {
             }
             noted = origin.addresses();
           }
-          return step(state, goal);
+          if (wanted != null
+              && state.version() == goal.through()
+              && goal.includes(state.era(), state.version())) {
+            settings.giveAfterData(wanted, state);
+          }
+          return step(state, newest, goal);
         });
+  }
+
+  /** Whether a standby has later writes than a head, and so settings that are no older. */
+  private static boolean isPast(Head head, Standby state) {
+    return state.era() > head.era()
+        || (state.version() > head.through() && head.includes(state.era(), state.version()));
   }
 
   private ChainReader readerOf(Chain chain) {
@@ -183,7 +203,7 @@ final class Follower {
   }
 
   /** Says whether there was anything to do. */
-  private boolean step(Standby state, Head goal) throws IOException {
+  private boolean step(Standby state, Chain newest, Head goal) throws IOException {
     if (state.version() >= goal.through()
         && state.keysThrough() == state.version()
         && goal.includes(state.era(), state.version())) {
@@ -193,11 +213,11 @@ final class Follower {
       }
       return false;
     }
-    for (Chain chain : folder.chains()) {
+    for (Chain chain : folder.chainsUpTo(newest)) {
       if (!chain.hasHead()) {
         continue;
       }
-      Head head = chain.head();
+      Head head = chain.equals(newest) ? goal : chain.head();
       if (head.includes(state.era(), state.version())
           && chain.base().version() <= state.version()
           && state.version() <= head.through()
@@ -206,14 +226,12 @@ final class Follower {
       }
     }
     requireSamePrimary(state);
-    Chain newest = folder.newest();
-    Head head = newest.head();
-    if (head.includes(state.era(), state.version()) && newest.base().version() <= state.version()) {
+    if (goal.includes(state.era(), state.version()) && newest.base().version() <= state.version()) {
       return false;
     }
     if (state.awaitsRefill()) {
       // Its readers have seen later versions than the base.
-      steps.giveWhole(readerOf(newest), head, state, head.through(), head.millis());
+      steps.giveWhole(readerOf(newest), goal, state, goal.through(), goal.millis());
       return true;
     }
     if (state.version() != Standby.NOTHING) {
@@ -221,7 +239,7 @@ final class Follower {
           "The backup has a gap after version %d. The standby is given version %d whole.%n",
           state.version(), newest.base().version());
     }
-    steps.giveWhole(readerOf(newest), head, state, newest.base().version(), newest.base().millis());
+    steps.giveWhole(readerOf(newest), goal, state, newest.base().version(), newest.base().millis());
     return true;
   }
 

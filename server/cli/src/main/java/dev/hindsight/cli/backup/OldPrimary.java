@@ -55,7 +55,6 @@ final class OldPrimary {
     if (standby.status().required().following()) {
       Restore.requireAll(
           Backup.stores(client, null).keySet(), Backup.stores(standby.client(), null).keySet());
-      giveSettings(standby);
     }
     StandbyClient own = new StandbyClient(client);
     Standby state = own.status().state();
@@ -72,8 +71,6 @@ final class OldPrimary {
   void handOver(StandbyClient standby) throws IOException {
     AtomicBoolean leased = new AtomicBoolean();
     if (standby.status().required().following()) {
-      // It may have acknowledged more of them until it was retired.
-      giveSettings(standby);
       giveLastWrites(standby);
       standby.advance(
           status -> {
@@ -92,22 +89,25 @@ final class OldPrimary {
     }
   }
 
-  private void giveSettings(StandbyClient standby) throws IOException {
-    Origin origin = Origin.of(client);
-    standby.advance(
-        status -> {
-          origin.giveSettings(standby.stepping(status.required(), status.required()), null);
-          return false;
-        });
-  }
-
   private void giveLastWrites(StandbyClient standby) throws IOException {
     long millis = Time.epochMillis();
     JsonNode listing = BaseBackup.listing(client);
     Head head =
         new Head(listing.required("version").asLong(), millis, 0, 0, 0, Backup.eras(listing));
+    SavedSettings wanted = new SettingsReader(client).read().settings();
+    StandbySettings settings = new StandbySettings(standby);
     try {
-      standby.advance(status -> step(standby, status.required(), head));
+      standby.advance(
+          status -> {
+            Standby state = status.required();
+            settings.giveBeforeData(wanted, state);
+            if (step(standby, state, head)) {
+              return true;
+            }
+            settings.giveAfterData(wanted, state);
+            new StandbySteps(standby).noteTime(state, head);
+            return false;
+          });
     } catch (HindsightException gap) {
       if (gap.code() != ErrorCode.VERSION_GONE) {
         throw gap;
@@ -116,7 +116,7 @@ final class OldPrimary {
     }
   }
 
-  /** Says whether there may be more to do. */
+  /** Says whether there was anything to do. */
   private boolean step(StandbyClient standby, Standby state, Head head) throws IOException {
     if (state.version() == Standby.NOTHING || !head.includes(state.era(), state.version())) {
       throw new HindsightException(
@@ -128,9 +128,11 @@ final class OldPrimary {
       steps.finishStep(source, 0, state);
       return true;
     }
-    steps.apply(source, head, state, Math.max(state.version(), head.through()));
-    steps.noteTime(standby.status().required(), head);
-    return false;
+    if (state.version() >= head.through()) {
+      return false;
+    }
+    steps.apply(source, head, state, head.through());
+    return true;
   }
 
   private void handOverWhole(StandbyClient standby) throws IOException {

@@ -1,6 +1,7 @@
 package dev.hindsight.cli.backup;
 
 import dev.hindsight.cli.client.ChangeLine;
+import dev.hindsight.cli.client.Export;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.Progress;
 import dev.hindsight.cli.client.Transfers;
@@ -68,10 +69,9 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
   }
 
   boolean findsData() throws IOException {
-    return client
-        .json(client.request("/sparql", "query", "ASK { ?s ?p ?o }"))
-        .required("boolean")
-        .asBoolean();
+    try (Export all = Export.forBackup(client, null, null)) {
+      return all.read() >= 0;
+    }
   }
 
   /** Checks every quad's graph, gives the graphs their homes, and returns the file to load. */
@@ -110,17 +110,16 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
   }
 
   /** The steps after the load, which may itself have left the gateway overloaded for a moment. */
-  void finish(@Nullable Origin origin, Backup backup) throws IOException {
+  void finish(RestoredSettings settings, Backup backup) throws IOException {
     Transfers.withRetries(
         "Trying again",
         failure ->
             failure instanceof HindsightException known && known.code() == ErrorCode.OVERLOADED,
         () -> {
-          graphBases(origin);
+          ifAllowed("graph bases", settings::giveGraphBases);
           keys(backup);
-          if (store == null && origin != null) {
-            origin.queries().restore(client);
-            origin.restoreSchema(client);
+          if (store == null) {
+            settings.giveQueriesAndSchema();
           }
           return true;
         });
@@ -153,19 +152,13 @@ record Restore(GatewayClient client, @Nullable String store, Progress progress) 
         });
   }
 
-  void noCopy(@Nullable Origin origin, Backup backup) throws IOException {
-    if (origin != null) {
-      ifAllowed(
-          "--no-copy settings",
-          () ->
-              origin.giveNoCopy(client, store == null ? backup.graphs().keySet() : Set.of(store)));
-    }
+  void noCopy(RestoredSettings settings, Backup backup) throws IOException {
+    ifAllowed("--no-copy settings", () -> settings.giveNoCopy(storesOf(backup)));
   }
 
-  void graphBases(@Nullable Origin origin) throws IOException {
-    if (origin != null) {
-      ifAllowed("graph bases", () -> origin.giveGraphBases(client));
-    }
+  /** Those that it restores. */
+  Set<String> storesOf(Backup backup) {
+    return store == null ? backup.graphs().keySet() : Set.of(store);
   }
 
   /** The owner of one store may restore it, but may change nothing of the whole cluster. */

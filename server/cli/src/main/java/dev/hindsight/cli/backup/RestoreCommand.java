@@ -71,8 +71,9 @@ public final class RestoreCommand implements Callable<Integer> {
         new Follower(client.givingUpAfter(StandbyClient.FIRST_SILENCE), folder).follow();
       } else {
         try (Closeable _ = folder.readers().share();
-            SavedVersion saved = chosen(folder);
+            Chosen chosen = choose(folder);
             Progress progress = new Progress()) {
+          SavedVersion saved = chosen.data;
           requireStoreIn(saved.manifest(), folder);
           JsonNode listing = BaseBackup.listing(client);
           Usage.require(
@@ -80,10 +81,13 @@ public final class RestoreCommand implements Callable<Integer> {
               "the gateway is of a release before 0.5.0, and nothing was changed; restore with its own command, or upgrade it");
           long shared = saved.lastVersionSharedWith(Backup.eras(listing));
           Restore restore = new Restore(rewinding(client, shared), store, progress);
-          Origin origin = folder.origin();
-          restore(restore, saved, origin);
-          if (origin != null) {
-            giveSources(client, origin.sources(), saved.manifest());
+          RestoredSettings settings = new RestoredSettings(client, chosen.settings);
+          restore(restore, saved, settings);
+          folder.tellIfWithoutOrigin();
+          if (store == null && to == null) {
+            settings.giveSources(restore.storesOf(saved.manifest()));
+          } else {
+            settings.leaveOutSources(restore.storesOf(saved.manifest()));
           }
         }
       }
@@ -91,25 +95,34 @@ public final class RestoreCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** A refresh would at once undo the restore of one store, or of an earlier version. */
-  private void giveSources(GatewayClient client, SavedSources all, Backup backup)
-      throws IOException {
-    SavedSources sources = all.within(store == null ? backup.graphs().keySet() : Set.of(store));
-    if (store == null && to == null) {
-      sources.give(client, SavedSources.NONE);
-    } else {
-      sources
-          .orders()
-          .keySet()
-          .forEach(each -> sources.tellLeftOut(each, "a refresh would replace what was restored"));
+  private record Chosen(SavedSettings settings, SavedVersion data) implements AutoCloseable {
+    @Override
+    public void close() {
+      data.close();
     }
   }
 
-  SavedVersion chosen(BackupFolder folder) throws IOException {
+  /** The settings are read after the head, so they are no older than the data. */
+  private Chosen choose(BackupFolder folder) throws IOException {
     if (to == null) {
       Chain newest = folder.newest();
-      return new SavedVersion(newest, newest.head().through(), Instant.MAX);
+      folder.contents().requireNewest();
+      Head head = newest.head();
+      return new Chosen(
+          settingsOf(folder, head), new SavedVersion(newest, head.through(), Instant.MAX));
     }
+    return new Chosen(settingsOf(folder, null), earlierVersion(folder, to));
+  }
+
+  private static SavedSettings settingsOf(BackupFolder folder, @Nullable Head head)
+      throws IOException {
+    Origin origin = folder.origin();
+    return origin == null
+        ? SavedSettings.NONE
+        : head == null ? origin.settings() : origin.settingsAt(head);
+  }
+
+  static SavedVersion earlierVersion(BackupFolder folder, String to) throws IOException {
     Instant time = to.matches("\\d{1,18}") ? null : timeOf(to);
     for (Chain chain : folder.chains()) {
       if (time == null && chain.mayHave(Long.parseLong(to))) {
@@ -149,18 +162,22 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  private void restore(Restore restore, SavedVersion saved, @Nullable Origin origin)
+  private void restore(Restore restore, SavedVersion saved, RestoredSettings settings)
       throws IOException {
     Backup backup = saved.manifest();
     restore.requireStores(backup.graphs().keySet());
     boolean begun = store == null && restore.findsData();
+    Set<String> followed = settings.followedStores();
     Usage.require(
-        !begun || UnfinishedRestore.isIn(restore.client(), saved),
+        !begun || UnfinishedRestore.isIn(restore.client(), saved, followed),
         "the cluster is not empty; --store replaces one store");
-    restore.noCopy(origin, backup);
+    restore.noCopy(settings, backup);
     if (begun) {
-      new RestoredHomes(backup, restore.client(), null, restore.progress()).give();
-      restore.finish(origin, backup);
+      if (followed.isEmpty()) {
+        // Otherwise that was done, since sources are set last.
+        new RestoredHomes(backup, restore.client(), null, restore.progress()).give();
+      }
+      restore.finish(settings, backup);
       System.out.printf(
           "The quads of version %d were in place. Restored their keys.%n", backup.version());
       return;
@@ -172,7 +189,7 @@ public final class RestoreCommand implements Callable<Integer> {
               store == null
                   ? List.of("restore", true)
                   : List.of("restore", true, "store", store, "replace", true));
-      restore.finish(origin, backup);
+      restore.finish(settings, backup);
       restore.progress().close();
       if (store == null) {
         restore.compareFirstStore(backup);

@@ -35,16 +35,13 @@ final class Saver implements AutoCloseable {
 
   private static final Duration FIRST_WAIT_FOR_BASE = Duration.ofSeconds(2);
 
-  /** Asking for it lists all graphs, so it is not done in every round. */
-  private static final int ROUNDS_AN_ORIGIN = 30;
-
   private final GatewayClient client;
   private final BackupFolder folder;
   private final @Nullable String store;
   private final List<Long> basesNanos = new ArrayList<>();
   private @Nullable ChainWriter writer;
   private @Nullable Scrubber scrubber;
-  private int roundsSinceOrigin;
+  private final SettingsReader settings;
 
   /** Asks for the changes. Once the backup follows, it says so, and replicas keep them longer. */
   private GatewayClient reader;
@@ -59,6 +56,8 @@ final class Saver implements AutoCloseable {
     reader = client;
     this.folder = folder;
     this.store = store;
+    Origin origin = folder.originUnlessLost();
+    settings = new SettingsReader(client, origin == null ? SavedSettings.NONE : origin.settings());
   }
 
   /** Saves what is new, and verifies the rest. It says whether that was changes, and not a base. */
@@ -69,18 +68,11 @@ final class Saver implements AutoCloseable {
   /** One of many rounds, which leave the verifying to the background. */
   void saveRound() throws IOException {
     follows = true;
-    // After a failure, the cluster may have been upgraded or given other settings.
-    int rounds = roundsSinceOrigin;
-    roundsSinceOrigin = ROUNDS_AN_ORIGIN;
     save(
         chain -> {
           scrubber = scrubber == null ? new Scrubber(chain) : scrubber;
           scrubber.requireNoDamage();
         });
-    if (rounds == ROUNDS_AN_ORIGIN) {
-      folder.note(Origin.of(client));
-    }
-    roundsSinceOrigin = rounds % ROUNDS_AN_ORIGIN + 1;
   }
 
   /** Before the first round, deletes what has expired. On a full disk no round would succeed. */
@@ -121,11 +113,11 @@ final class Saver implements AutoCloseable {
       if (writer == null) {
         requireSameStores();
         erasOfOwnCluster();
-        folder.note(Origin.of(client));
         writer = new ChainWriter(folder.newest());
         reader = follows ? client.with(Map.of(ChangeStream.BACKUP, name())) : client;
       }
       addChanges(writer);
+      folder.listContents();
       check.accept(writer.chain);
       return true;
     } catch (HindsightException gap) {
@@ -188,35 +180,70 @@ final class Saver implements AutoCloseable {
     }
   }
 
+  /** Saves the settings of the present version, and then the writes up to exactly that one. */
   private void addChanges(ChainWriter chain) throws IOException {
     while (true) {
-      try (ChangesAnswer stream =
-          new ChangesAnswer(
-              reader,
-              "since",
-              chain.head().through(),
-              "store",
-              store,
-              "all-stores",
-              store == null)) {
-        if (stream.era() == chain.head().era()) {
-          if (stream.keysEnded() > chain.head().through()) {
-            // The chain's keys may be those of writes that are lost.
-            throw new HindsightException(
-                ErrorCode.VERSION_GONE,
-                "the standby was given other data and keys at version " + stream.keysEnded());
-          }
-          chain.append(stream);
-          return;
-        }
-      } catch (HindsightException refusal) {
-        // Another cluster may not have reached the version.
-        if (refusal.code() == ErrorCode.BAD_REQUEST) {
-          enterPresentEra(chain);
-        }
-        throw refusal;
+      SettingsReader.Snapshot now = settings.read();
+      if (now.era() == chain.head().era() && addChanges(chain, now)) {
+        return;
       }
       enterPresentEra(chain);
+    }
+  }
+
+  /** Says no if the cluster has begun another era meanwhile. */
+  private boolean addChanges(ChainWriter chain, SettingsReader.Snapshot now) throws IOException {
+    long since = chain.head().through();
+    try (ChangesAnswer stream =
+        new ChangesAnswer(
+            reader,
+            "since",
+            since,
+            "until",
+            Math.max(since, now.version()),
+            "store",
+            store,
+            "all-stores",
+            store == null)) {
+      if (stream.era() != now.era()) {
+        return false;
+      }
+      if (stream.keysEnded() > since) {
+        // The chain's keys may be those of writes that are lost.
+        throw new HindsightException(
+            ErrorCode.VERSION_GONE,
+            "the standby was given other data and keys at version " + stream.keysEnded());
+      }
+      note(now, chain.head());
+      chain.append(stream, now.millis());
+      return true;
+    } catch (HindsightException refusal) {
+      // Another cluster may not have reached the version.
+      if (refusal.code() == ErrorCode.BAD_REQUEST) {
+        enterPresentEra(chain);
+      }
+      throw refusal;
+    }
+  }
+
+  /**
+   * Writes the origin if it has changed, or is lost.
+   *
+   * @param head what readers find until the data of those settings has been saved, if anything
+   */
+  private void note(SettingsReader.Snapshot now, @Nullable Head head) throws IOException {
+    Origin known = folder.originUnlessLost();
+    SavedSettings held = known == null || head == null ? null : known.settingsAt(head);
+    Origin.Earlier earlier =
+        head == null
+                || held == null
+                || held.equals(now.settings())
+                || (head.era() == now.era() && head.through() >= now.version())
+            ? null
+            : new Origin.Earlier(head.era(), head.through(), held);
+    Origin origin = new Origin(client.url(), now.gateways(), now.settings(), earlier);
+    if (!origin.equals(known)) {
+      folder.note(origin);
     }
   }
 
@@ -250,11 +277,13 @@ final class Saver implements AutoCloseable {
 
   private void takeBase(Map<Long, Long> eras) throws IOException {
     Path place = folder.nextPlace();
-    Origin origin = Origin.of(client);
-    Backup base = new BaseBackup(client.givingUpAfter(LONG_SILENCE), store, eras).takeInto(place);
+    BaseBackup.Taken taken =
+        new BaseBackup(client.givingUpAfter(LONG_SILENCE), settings, store, eras).takeInto(place);
+    Backup base = taken.manifest();
     // No finished base may lack the stores that must not be copied.
-    folder.note(origin);
+    note(taken.settings(), folder.isNew() ? null : folder.newestHeadIfWhole());
     base.write(place);
+    folder.listContents();
     close();
 
     System.out.printf(

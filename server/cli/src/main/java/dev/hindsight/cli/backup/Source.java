@@ -56,10 +56,5 @@ interface Source {
     long wanted() {
       return wanted;
     }
-
-    /** The same, but no later than the last write that was seen. */
-    long lastWrite() {
-      return Math.clamp(version, after, wanted);
-    }
   }
 }

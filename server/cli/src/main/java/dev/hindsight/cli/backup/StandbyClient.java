@@ -79,7 +79,7 @@ record StandbyClient(GatewayClient client) {
     if (addresses.size() == 1) {
       return addresses;
     }
-    List<String> own = Origin.withoutQueries(client).gateways();
+    List<String> own = SettingsReader.gatewaysIn(BaseBackup.listing(client));
     return Stream.concat(
             addresses.stream().limit(1), addresses.stream().skip(1).filter(not(own::contains)))
         .toList();

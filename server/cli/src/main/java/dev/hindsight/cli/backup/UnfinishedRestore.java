@@ -2,10 +2,12 @@ package dev.hindsight.cli.backup;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.hindsight.cli.client.ChangeLine;
 import dev.hindsight.cli.client.Export;
 import dev.hindsight.cli.client.GatewayClient;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.commons.codec.digest.DigestUtils;
 
@@ -27,19 +29,32 @@ final class UnfinishedRestore {
 
   private UnfinishedRestore() {}
 
-  /** Whether the cluster has exactly the backup's quads. */
-  static boolean isIn(GatewayClient client, SavedVersion saved) throws IOException {
-
+  /** Whether the cluster has exactly the backup's quads, but for those of some stores. */
+  static boolean isIn(GatewayClient client, SavedVersion saved, Set<String> excepted)
+      throws IOException {
+    Homes homes = saved.manifest().homes();
     AtomicReference<Sum> sum = new AtomicReference<>(Sum.NONE);
-    saved.quads(line -> sum.accumulateAndGet(Sum.of(line), Sum::plus));
+    saved.quads(
+        line -> {
+          String store = excepted.isEmpty() ? null : homes.storeOf(ChangeLine.graphOf(line));
+          if (store == null || !excepted.contains(store)) {
+            sum.accumulateAndGet(Sum.of(line), Sum::plus);
+          }
+        });
     Sum wanted = requireNonNull(sum.get());
-    try (Export present = new Export(client, null, null)) {
-      return wanted.equals(
-          Gzip.reader(present)
-              .lines()
-              .limit(wanted.lines + 1)
-              .map(Sum::of)
-              .reduce(Sum.NONE, Sum::plus));
+    Sum present = Sum.NONE;
+    for (String store : Backup.stores(client, null).keySet()) {
+      if (!excepted.contains(store)) {
+        try (Export export = Export.forBackup(client, store, null)) {
+          present =
+              Gzip.reader(export)
+                  .lines()
+                  .limit(wanted.lines + 1)
+                  .map(Sum::of)
+                  .reduce(present, Sum::plus);
+        }
+      }
     }
+    return wanted.equals(present);
   }
 }

@@ -7,14 +7,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.apache.commons.io.function.IORunnable;
 
 /** Reads all of a backup as a restore would, with no cluster, and changes nothing. */
 final class Verification {
-  private final List<String> faults = new ArrayList<>();
+  private final Set<String> faults = new LinkedHashSet<>();
 
   private Verification() {}
 
@@ -24,7 +24,8 @@ final class Verification {
     for (Path place : folder.finished().reversed()) {
       verification.attempt(() -> read(folder.chainIn(place)));
     }
-    verification.attempt(folder::origin);
+    verification.attempt(folder::requireAllParts);
+    verification.attempt(folder::tellIfWithoutOrigin);
     if (!verification.faults.isEmpty()) {
       throw new Damaged(String.join("; and ", verification.faults), -1);
     }

@@ -3,11 +3,13 @@ package dev.hindsight.cli.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.hindsight.gateway.results.PatchAnswer;
+import dev.hindsight.gateway.sources.AgeGate;
 import dev.hindsight.rdf.EndMark;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,12 @@ public final class Export extends InputStream {
             client
                 .request("/data", "end-mark", true, "only-store", store, "version", version)
                 .header("Accept", "application/n-quads"));
+  }
+
+  /** An export of the stores as they are, however long ago their sources were refreshed. */
+  public static Export forBackup(
+      GatewayClient client, @Nullable String store, @Nullable Long version) throws IOException {
+    return new Export(client.with(Map.of(AgeGate.ANY_AGE.toString(), "true")), store, version);
   }
 
   public long version() {

@@ -115,10 +115,8 @@ class RetentionTest {
   }
 
   private List<String> restored(Object to) throws IOException {
-    RestoreCommand command = new RestoreCommand();
-    command.to = to.toString();
     List<String> quads = new ArrayList<>();
-    try (SavedVersion saved = command.chosen(folder)) {
+    try (SavedVersion saved = RestoreCommand.earlierVersion(folder, to.toString())) {
       saved.quads(quads::add);
     }
     return quads;
@@ -288,10 +286,16 @@ class RetentionTest {
     assertRestoresFrom(DAYS);
 
     new Retention(path, Duration.ofDays(DAYS)).close();
-    assertEquals(List.of(path.resolve("base-2"), path.resolve("readers")), Folders.list(path));
+    assertEquals(
+        List.of(path.resolve("base-2"), path.resolve("contents"), path.resolve("readers")),
+        Folders.list(path));
     trim(1);
     assertEquals(
-        List.of(path.resolve("base-2"), path.resolve("base-3"), path.resolve("readers")),
+        List.of(
+            path.resolve("base-2"),
+            path.resolve("base-3"),
+            path.resolve("contents"),
+            path.resolve("readers")),
         Folders.list(path));
     assertRestoresFrom(DAYS);
   }

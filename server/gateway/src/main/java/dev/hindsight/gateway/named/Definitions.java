@@ -51,6 +51,22 @@ public final class Definitions {
     }
   }
 
+  /** A query as it is stored, which has not been parsed. */
+  public record Stored(String name, String value) {
+    public String text() {
+      return textIn(value);
+    }
+
+    public String owner() {
+      return headIn(value).owner;
+    }
+
+    /** A short text that changes whenever the query does. */
+    public String brief() {
+      return QuerySettings.brief(QuerySettings.PREFIX, value);
+    }
+  }
+
   private final Cache<String, Definition> read =
       Caffeine.newBuilder()
           .executor(Runnable::run)
@@ -61,6 +77,16 @@ public final class Definitions {
 
   public static boolean isName(String name) {
     return NAME.matcher(name).matches();
+  }
+
+  /** Refuses a name or a text that no cluster can have. */
+  public static void requireStorable(String name, String text) {
+    if (!isName(name)) {
+      throw new HindsightException(
+          ErrorCode.BAD_REQUEST,
+          "a query's name has up to 100 letters, digits, dots, hyphens and underscores, and begins with a letter or digit");
+    }
+    requireWithin(text.length() <= MOST_CHARACTERS, "a named query has at most 15,000 characters");
   }
 
   private static @Nullable String valueIn(Catalog catalog, String name) {
@@ -96,6 +122,14 @@ public final class Definitions {
         .iterator();
   }
 
+  /** In the order of their names. */
+  public static List<Stored> storedIn(Catalog catalog) {
+    return keysIn(catalog).stream()
+        .map(key -> key.substring(QuerySettings.PREFIX.length()))
+        .map(name -> new Stored(name, requireNonNull(valueIn(catalog, name))))
+        .toList();
+  }
+
   private static List<String> keysIn(Catalog catalog) {
     return catalog.settings().keySet().stream()
         .filter(key -> key.startsWith(QuerySettings.PREFIX))
@@ -123,13 +157,24 @@ public final class Definitions {
                   && headIn(before).owner.equals(holder)) {
                 return before;
               }
-              String head =
-                  new String(Json.write(new Head(UUID.randomUUID().toString(), holder)), UTF_8);
-              requireWithin(head.length() <= MOST_OWNER_CHARACTERS, "the owner's name is too long");
+              String value = valueOf(text, holder);
               requireRoom(catalog, name, text);
-              return head + "\n" + text;
+              return value;
             })
         .created();
+  }
+
+  /**
+   * Stores one that another cluster has, and gives the version. That one has kept to the limits.
+   */
+  public static long inherit(Call call, String name, String text, String owner) {
+    return change(call, name, text, (_, _) -> valueOf(text, owner)).version();
+  }
+
+  private static String valueOf(String text, String owner) {
+    String head = new String(Json.write(new Head(UUID.randomUUID().toString(), owner)), UTF_8);
+    requireWithin(head.length() <= MOST_OWNER_CHARACTERS, "the owner's name is too long");
+    return head + "\n" + text;
   }
 
   /** It waits, and fails if there is no such query. */

@@ -91,18 +91,9 @@ final class ApiRoutes {
 
   static void put(Call call, String name) {
     Exchange exchange = call.exchange();
-    if (!Definitions.isName(name)) {
-      throw new HindsightException(
-          ErrorCode.BAD_REQUEST,
-          "a query's name has up to 100 letters, digits, dots, hyphens and underscores, and begins with a letter or digit");
-    }
     String given = exchange.text(exchange.bytes());
     String text = given.startsWith("\uFEFF") ? given.substring(1) : given;
-    if (text.length() > Definitions.MOST_CHARACTERS) {
-      throw new HindsightException(
-          ErrorCode.LIMIT_EXCEEDED, "a named query has at most 15,000 characters");
-    }
-
+    Definitions.requireStorable(name, text);
     String owner = call.parameters().one("owner");
     if (owner != null) {
       call.require(Right.ADMIN_ALL);

@@ -10,6 +10,7 @@ import dev.hindsight.core.Term;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.call.Lookups;
+import dev.hindsight.gateway.sources.AgeGate;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.query.Query;
 import dev.hindsight.sparql.ParsedQuery;
@@ -103,6 +104,6 @@ final class ConcealedNames {
             true,
             false,
             null);
-    call.backend().runner().run(query, Lookups.decoding(rows));
+    AgeGate.behind(call.backend().runner()).run(query, Lookups.decoding(rows));
   }
 }

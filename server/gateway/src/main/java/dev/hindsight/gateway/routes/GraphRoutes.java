@@ -22,6 +22,7 @@ import dev.hindsight.gateway.results.Format;
 import dev.hindsight.gateway.results.GraphAnswer;
 import dev.hindsight.gateway.results.PatchAnswer;
 import dev.hindsight.gateway.results.QuadAnswer;
+import dev.hindsight.gateway.sources.AgeGate;
 import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.gateway.write.Commits;
 import dev.hindsight.gateway.write.GraphClaim;
@@ -30,6 +31,7 @@ import dev.hindsight.gateway.write.RestoredState;
 import dev.hindsight.gateway.write.Rollback;
 import dev.hindsight.gateway.write.UploadedFiles;
 import dev.hindsight.query.Query;
+import dev.hindsight.query.QueryRunner;
 import dev.hindsight.rdf.Syntax;
 import dev.hindsight.rdf.TermRules;
 import dev.hindsight.sparql.ParsedQuery;
@@ -37,7 +39,6 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.ToLongBiFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -129,16 +130,6 @@ final class GraphRoutes {
         prefix == null
             ? GraphClaim.run(call, commits, blank(label))
             : commits.claim(GraphPrefix.parse(prefix));
-    exchange.response().json(200, Map.of("version", version));
-  }
-
-  /** Takes over one setting of a backup's cluster, whose value is the body. */
-  static void inherit(Call call, String name, ToLongBiFunction<Call, String> setting) {
-    Exchange exchange = call.exchange();
-
-    String value = new String(exchange.bytes(), UTF_8);
-    long version = setting.applyAsLong(call, value);
-    exchange.notes().put(name, value);
     exchange.response().json(200, Map.of("version", version));
   }
 
@@ -275,11 +266,15 @@ final class GraphRoutes {
     if (graph != null) {
       requireExisting(call, graph);
     }
+    QueryRunner runner =
+        graph == null && exchange.header(AgeGate.ANY_AGE) != null
+            ? AgeGate.behind(call.backend().runner())
+            : call.backend().runner();
     UnaryOperator<Answer> filled =
         answer -> {
           if (runs) {
             answer.tagAs(all, conditions);
-            call.backend().runner().run(query, answer);
+            runner.run(query, answer);
           }
           return answer;
         };

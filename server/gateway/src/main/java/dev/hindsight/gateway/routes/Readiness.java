@@ -182,6 +182,11 @@ public final class Readiness {
     }
   }
 
+  /** The addresses of all the cluster's gateways. */
+  List<String> gateways() {
+    return nodeDirectory.gateways();
+  }
+
   CompletableFuture<Survey> survey() {
     return brief.current();
   }

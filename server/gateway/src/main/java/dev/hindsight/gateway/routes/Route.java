@@ -24,6 +24,7 @@ enum Route {
   KEYS,
   CHANGES,
   STANDBY,
+  SETTINGS,
   EXPLAIN,
   API,
   HISTORY,

@@ -14,6 +14,7 @@ import dev.hindsight.gateway.call.StartupRepair;
 import dev.hindsight.gateway.changes.ChangeStream;
 import dev.hindsight.gateway.forward.Forwarder;
 import dev.hindsight.gateway.http.Exchange;
+import dev.hindsight.gateway.sources.LastRefreshes;
 import dev.hindsight.gateway.waiting.WaitingReads;
 import dev.hindsight.gateway.warmup.QuerySampler;
 import dev.hindsight.gateway.write.FormerWriters;
@@ -51,6 +52,8 @@ public final class Router implements Consumer<Exchange> {
   private final AdminRoutes admin;
   private final ChangeStream changes;
   private final SourceRoutes sources;
+  private final ClaimRoutes claims;
+  private final SettingsRoutes settings;
   private final LongAdder dataRequests = new LongAdder();
 
   public Router(
@@ -89,6 +92,9 @@ public final class Router implements Consumer<Exchange> {
     this.history = history;
     graphs = new GraphRoutes(graphBase, readiness, waits);
     this.sources = sources;
+    LastRefreshes refreshes = new LastRefreshes(sources.board());
+    claims = new ClaimRoutes(refreshes, sources.self());
+    settings = new SettingsRoutes(graphs, copies, refreshes, readiness);
     admin = new AdminRoutes(learner, shapes, news, ConcealedNames.ofPredicates());
   }
 
@@ -109,6 +115,8 @@ public final class Router implements Consumer<Exchange> {
     api = real.api;
     history = real.history;
     sources = real.sources;
+    claims = real.claims;
+    settings = real.settings;
   }
 
   /**
@@ -223,9 +231,14 @@ public final class Router implements Consumer<Exchange> {
       case ROLLBACK -> graphs.rollback(call);
       case CHANGES -> changes.serve(call);
       case CLAIM -> graphs.claim(call);
-      case CLAIM_BASE -> GraphRoutes.inherit(call, name, RestoredState::addGraphBase);
-      case CLAIM_SCHEMA -> GraphRoutes.inherit(call, name, RestoredState::setSchema);
-      case CLAIM_NO_COPY -> GraphRoutes.inherit(call, name, RestoredState::confine);
+      case CLAIM_BASE -> ClaimRoutes.inherit(call, name, RestoredState::addGraphBase);
+      case CLAIM_SCHEMA -> ClaimRoutes.inherit(call, name, RestoredState::setSchema);
+      case CLAIM_NO_COPY -> ClaimRoutes.inherit(call, name, RestoredState::confine);
+      case CLAIM_COPY -> ClaimRoutes.inherit(call, name, RestoredState::release);
+      case CLAIM_QUERY -> ClaimRoutes.query(call);
+      case CLAIM_SOURCE -> claims.source(call);
+      case CLAIM_REFRESH -> ClaimRoutes.inherit(call, name, claims::refresh);
+      case SHOW_SETTINGS -> settings.show(call);
       case LIST_KEYS -> answer(call, KeyRoutes.list(call));
       case REMEMBER_KEYS -> answer(call, KeyRoutes.remember(call));
       case REMEMBER_SALTS -> KeyRoutes.rememberSalts(call);

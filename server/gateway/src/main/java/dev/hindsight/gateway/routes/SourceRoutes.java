@@ -94,8 +94,7 @@ public record SourceRoutes(Refresher refresher, StatusBoard board, String self) 
     return source == null ? Map.of("store", name) : board.describe(source);
   }
 
-  private static void requireAllowed(
-      Call call, String name, SourceOrder order, @Nullable Source before) {
+  static void requireFollowable(Call call, String name) {
     if (call.catalog().level() < FollowedStores.LEVEL) {
       throw new HindsightException(
           ErrorCode.UNSUPPORTED,
@@ -104,6 +103,11 @@ public record SourceRoutes(Refresher refresher, StatusBoard board, String self) 
     if (call.catalog().layout().shardsOf(requireAdmin(call, name).id()).isEmpty()) {
       throw new HindsightException(ErrorCode.UNKNOWN_STORE, "there is no store " + name);
     }
+  }
+
+  private static void requireAllowed(
+      Call call, String name, SourceOrder order, @Nullable Source before) {
+    requireFollowable(call, name);
     boolean keepsCredential =
         before != null
             && before.order().readsSameAs(order)

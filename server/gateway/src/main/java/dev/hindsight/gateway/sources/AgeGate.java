@@ -15,6 +15,7 @@ import dev.hindsight.query.QueryRunner;
 import dev.hindsight.query.ResultSink;
 import dev.hindsight.query.plan.Pattern;
 import dev.hindsight.wire.Fiber;
+import io.netty.util.AsciiString;
 import java.util.List;
 
 /**
@@ -23,6 +24,14 @@ import java.util.List;
  * refresh it may yet get any predicate, and from a dump any graph that has no store.
  */
 public record AgeGate(QueryRunner next, StatusBoard board) implements QueryRunner {
+  /** The header by which a backup asks for an export of the stores as they are. */
+  public static final AsciiString ANY_AGE = AsciiString.cached("Hindsight-Any-Age");
+
+  /** For a read that copies or lists what is stored, and so answers no question from it. */
+  public static QueryRunner behind(QueryRunner runner) {
+    return runner instanceof AgeGate gate ? gate.next : runner;
+  }
+
   @Override
   public void run(Query query, ResultSink sink) {
     check(query);

@@ -28,7 +28,10 @@ record SourceStatus(
    * @param beganNanos the store has all that the source had by then
    * @param version the first that is known to have that content
    */
-  record Fresh(long beganNanos, long version, QuadDifference.Counts counts) {}
+  record Fresh(long beganNanos, long version, QuadDifference.Counts counts) {
+    /** The version of a refresh that another cluster made, whose data this one was given. */
+    static final long INHERITED = 0;
+  }
 
   SourceStatus succeeded(Fresh now, String note, long nowNanos) {
     return new SourceStatus(nextSequence(), now, 0, note, nowNanos);
@@ -73,7 +76,7 @@ record SourceStatus(
   /** After a failure the wait doubles, up to the interval. */
   boolean isDue(Duration interval, long nowNanos) {
     if (failures == 0) {
-      return isOlderThan(interval, nowNanos);
+      return isOlderThan(interval, nowNanos) || (fresh != null && fresh.version == Fresh.INHERITED);
     }
     long retryNanos = FIRST_RETRY.toNanos() << Math.min(failures - 1, 20);
     return nowNanos - endedNanos >= Math.min(retryNanos, interval.toNanos());

@@ -8,6 +8,7 @@ import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.rdf.TermRules;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -60,6 +61,11 @@ public final class RestoredState {
 
   /** Makes a store {@code --no-copy}, and returns the version. */
   public static long confine(Call call, String name) {
+    if (Standby.isFollowing(call.catalog()) && !isConfined(call.catalog(), name)) {
+      StandbyGate.passSetting(call);
+      Store store = call.rights().writableStore(call.catalog().layout(), name);
+      SettingWriter.note(call, Confinement.inheritedKey(store.name()), "true");
+    }
     return SettingWriter.change(
             call,
             Confinement.NONE.asSetting().key(),
@@ -69,6 +75,32 @@ public final class RestoredState {
               return new Confinement(List.of(store.name())).asOf(snapshot).asSetting().value();
             })
         .version();
+  }
+
+  /** Undoes {@link #confine} if it was a standby's follower that asked, and returns the version. */
+  public static long release(Call call, String name) {
+    String inherited = Confinement.inheritedKey(name);
+    long version =
+        SettingWriter.change(
+                call,
+                Confinement.NONE.asSetting().key(),
+                name,
+                (snapshot, before) -> {
+                  List<String> stores = new ArrayList<>(Confinement.NONE.asOf(snapshot).stores());
+                  return snapshot.settings().containsKey(inherited) && stores.remove(name)
+                      ? new Confinement(stores).asSetting().value()
+                      : before;
+                })
+            .version();
+    Catalog after = call.renewCatalog();
+    if (after.settings().containsKey(inherited) && !isConfined(after, name)) {
+      SettingWriter.note(call, inherited, "");
+    }
+    return version;
+  }
+
+  private static boolean isConfined(Catalog catalog, String store) {
+    return Confinement.NONE.asOf(catalog).stores().contains(store);
   }
 
   /** Names the schema's graphs, one on each line, and returns the version. */

@@ -2,6 +2,7 @@ package dev.hindsight.ledger.state;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.FollowedStores;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;
@@ -109,6 +110,21 @@ final class Recovery {
     }
   }
 
+  /**
+   * The timeline that a store is salvaged from may have removed its source, and a refresh would
+   * then delete the salvaged writes.
+   */
+  private void endSource(String store) {
+    if (tables.catalog.level() >= Release.FOURTH_LEVEL) {
+      tables.catalog =
+          tables.catalog.withOnly(
+              tables.catalog.settings().entrySet().stream()
+                  .filter(setting -> !setting.getKey().equals(FollowedStores.PREFIX + store))
+                  .map(setting -> new Change.Setting(setting.getKey(), setting.getValue()))
+                  .toList());
+    }
+  }
+
   Outcome salvage(Command.Salvage salvage) {
     int store = salvage.store();
     if (tables.membership.waived().containsKey(store)) {
@@ -133,6 +149,7 @@ final class Recovery {
           1L << store, layout.liveStores().stream().mapToLong(Store::mask).sum(), salvage.export());
       tables.catalog = tables.catalog.relaid(tables.catalog.layout().withNewShards(store));
       tables.followLayout();
+      endSource(layout.store(store).name());
     }
     tables.keep(
         draft -> {

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
+import dev.hindsight.catalog.Confinement;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.gateway.access.Right;
 import dev.hindsight.gateway.routes.Effect;
@@ -81,6 +82,8 @@ class EndpointsTest {
   }
 
   private void prepare() {
+    ledger.amend(new Confinement(List.of("inherited")).asSetting()).join();
+    ledger.amend(new Change.Setting(Confinement.inheritedKey("inherited"), "true")).join();
     open.send("PUT", "/api/named", "application/sparql-query", "ASK {}").ok();
     open.send(
             "PUT",

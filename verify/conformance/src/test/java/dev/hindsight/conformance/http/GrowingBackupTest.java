@@ -220,13 +220,14 @@ class GrowingBackupTest extends OnTwoClusters {
     PathUtils.copyDirectory(saved, folder.resolve("copy"));
     Files.move(folder.resolve("copy"), second);
     Files.delete(second.resolve("origin"));
+    Files.delete(second.resolve("contents"));
     assertEquals(0, Shell.run("backup", "--verify", saved).status());
 
     List<Path> files;
     try (Stream<Path> all = Files.walk(saved)) {
       files = all.filter(file -> file.toFile().isFile() && file.toFile().length() > 0).toList();
     }
-    assertEquals(11, files.size(), files.toString());
+    assertEquals(12, files.size(), files.toString());
     for (Path file : files) {
       byte[] whole = Files.readAllBytes(file);
       byte[] damaged = whole.clone();

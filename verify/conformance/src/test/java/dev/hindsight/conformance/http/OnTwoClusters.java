@@ -38,9 +38,13 @@ abstract class OnTwoClusters {
   void start() {
     first = new SmallCluster(folder.resolve("first"));
     second = new SmallCluster(folder.resolve("second"));
-    primary = first.gateway();
-    other = second.gateway();
+    primary = gatewayOf(first);
+    other = gatewayOf(second);
     saved = folder.resolve("saved");
+  }
+
+  Client gatewayOf(SmallCluster cluster) {
+    return cluster.gateway();
   }
 
   @AfterEach

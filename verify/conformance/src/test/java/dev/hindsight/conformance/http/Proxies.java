@@ -17,9 +17,15 @@ import java.util.function.UnaryOperator;
 /** What tests put between a command and a gateway. */
 final class Proxies {
   private static final List<String> PASSED =
-      List.of("Accept", "Content-Type", "Content-Encoding", Rewinds.RESTORES.toString());
+      List.of(
+          "Accept",
+          "Content-Type",
+          "Content-Encoding",
+          Rewinds.RESTORES.toString(),
+          StandbyGate.FROM.toString());
   private static final String NEW_REQUESTS =
       "/claim/.*|/keys/expired.*|/keys\\?store=[^&]*&store=.*";
+  private static final String SETTINGS_REQUESTS = "/settings|/claim/(query|source|refresh|copy)";
   private static final String NEW_FIELDS =
       "\"level\":\\d+,|\"(graphBases|schema)\":\\[[^]]*],|\"noCopy\":\\w+,";
 
@@ -38,6 +44,23 @@ final class Proxies {
             exchange.close();
           } else {
             pass(exchange, gateway, _ -> plain, body -> body.replaceAll(NEW_FIELDS, ""));
+          }
+        });
+  }
+
+  /** Stands in for release 0.6.0, which has settings only in the documents that users read. */
+  static MockServer withoutSettingsRequests(Client gateway) throws IOException {
+    byte[] problem = "{\"code\": \"NOT_FOUND\"}".getBytes(ISO_8859_1);
+    return MockServer.start(
+        exchange -> {
+          if (exchange.getRequestURI().getPath().matches(SETTINGS_REQUESTS)) {
+            try (exchange) {
+              exchange.getRequestBody().readAllBytes();
+              exchange.sendResponseHeaders(404, problem.length);
+              exchange.getResponseBody().write(problem);
+            }
+          } else {
+            pass(exchange, gateway);
           }
         });
   }

@@ -28,6 +28,12 @@ record SampleRequest(String method, String target, String type, String body) {
       case CLAIM_BASE, CLAIM_SCHEMA ->
           at(endpoint, "", "").with("text/plain", "http://other.example");
       case CLAIM_NO_COPY -> at(endpoint, "", "").with("text/plain", "a");
+      case CLAIM_COPY -> at(endpoint, "", "").with("text/plain", "inherited");
+      case CLAIM_QUERY -> at(endpoint, "", "?name=claimed&owner=").with("text/plain", "ASK {}");
+      case CLAIM_SOURCE ->
+          at(endpoint, "", "?store=b").with("text/plain", "{\"dump\": \"" + dump + "\"}");
+      case CLAIM_REFRESH ->
+          at(endpoint, "", "?age=1&triples=1&deleted=0&added=1").with("text/plain", "b");
       case LIST_KEYS -> at(endpoint, "", "?store=a&version=0");
       case SET_SOURCE ->
           at(endpoint, "b", "").with("application/json", "{\"dump\": \"" + dump + "\"}");

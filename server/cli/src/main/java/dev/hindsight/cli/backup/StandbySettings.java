@@ -1,0 +1,117 @@
+package dev.hindsight.cli.backup;
+
+import dev.hindsight.catalog.Standby;
+import dev.hindsight.cli.client.StoredQuery;
+import java.io.IOException;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a standby's settings equal to its primary's, by comparing them with those that it has. Each
+ * change holds only while the standby is in the state that was read.
+ */
+final class StandbySettings {
+  /** Two readings of one refresh's time differ by the time that their requests took. */
+  private static final long SAME_REFRESH_MILLIS = 1000;
+
+  private final StandbyClient standby;
+  private final SettingsReader reader;
+
+  /**
+   * What was last compared before data, and after. What the standby refused then, it still does.
+   */
+  private @Nullable Compared before;
+
+  private @Nullable Compared after;
+
+  private record Compared(SavedSettings wanted, String digest) {}
+
+  StandbySettings(StandbyClient standby) {
+    this.standby = standby;
+    reader = new SettingsReader(standby.client());
+  }
+
+  /**
+   * Gives those that must not be older than its data. It fails until the standby has each store
+   * that they name.
+   */
+  void giveBeforeData(SavedSettings wanted, Standby state) throws IOException {
+    SettingsReader.Snapshot now = reader.read();
+    Compared compared = new Compared(wanted, now.digest());
+    if (compared.equals(before)) {
+      return;
+    }
+    SavedSettings present = now.settings();
+    SettingsClient client = new SettingsClient(standby.stepping(state, state));
+    client.confine(wanted.noCopy(), present);
+    client.addGraphBases(wanted.graphBases(), present);
+    giveSources(client, wanted.sources(), present.sources());
+    if (!wanted.schema().equals(present.schema())) {
+      client.setSchema(wanted.schema());
+    }
+    giveQueries(client, wanted, present);
+    before = compared;
+  }
+
+  private static void giveSources(
+      SettingsClient client, Map<String, String> wanted, Map<String, String> present)
+      throws IOException {
+    for (String store : present.keySet()) {
+      if (!wanted.containsKey(store)) {
+        client.removeSource(store);
+      }
+    }
+    for (Map.Entry<String, String> source : wanted.entrySet()) {
+      String former = present.get(source.getKey());
+      if (!source.getValue().equals(former)) {
+        client.keepSource(source.getKey(), source.getValue(), former != null);
+      }
+    }
+  }
+
+  private static void giveQueries(
+      SettingsClient client, SavedSettings wanted, SavedSettings present) throws IOException {
+    Set<String> names =
+        wanted.queries().stream().map(StoredQuery::name).collect(Collectors.toSet());
+    for (StoredQuery query : present.queries()) {
+      if (!names.contains(query.name())) {
+        client.remove(query);
+      }
+    }
+    Set<StoredQuery> held = Set.copyOf(present.queries());
+    for (StoredQuery query : wanted.queries()) {
+      if (!held.contains(query)) {
+        client.put(query);
+      }
+    }
+  }
+
+  /**
+   * Gives those that must not be newer than its data: how fresh a store is, and that it may be
+   * copied again.
+   */
+  void giveAfterData(SavedSettings wanted, Standby state) throws IOException {
+    SettingsReader.Snapshot now = reader.read();
+    Compared compared = new Compared(wanted, now.digest());
+    if (compared.equals(after)) {
+      return;
+    }
+    SavedSettings present = now.settings();
+    SettingsClient client = new SettingsClient(standby.stepping(state, state));
+    for (Map.Entry<String, SavedSettings.Refresh> last : wanted.refreshes().entrySet()) {
+      SavedSettings.Refresh known = present.refreshes().get(last.getKey());
+      if (present.sources().containsKey(last.getKey())
+          && (known == null || known.millis() < last.getValue().millis() - SAME_REFRESH_MILLIS)) {
+        client.noteRefresh(last.getKey(), last.getValue());
+      }
+    }
+    for (String store : present.noCopy()) {
+      if (!wanted.noCopy().contains(store)) {
+        client.release(store);
+      }
+    }
+    after = compared;
+  }
+}
