@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.conformance.http.MockServer;
@@ -72,6 +73,26 @@ class GatewayMemoryTest {
   void readersOfChangesWithLongLiteralsAreAnsweredOrRefused() throws InterruptedException {
     heaps.load(1, _ -> "<urn:s> <urn:p> \"%s\" .".formatted("x".repeat(12 << 20)));
     readTogether(24, "/changes?since=0", 1);
+  }
+
+  /** Each has links of its own to read, and there is room for only one of them at a time. */
+  @Test
+  void queriesThatReadManyLinksDoNotWaitForEachOthersMemory() {
+    heaps.load(
+        200_000,
+        i -> "<urn:a:%1$d> <http://www.w3.org/2002/07/owl#sameAs> <urn:b:%1$d> .".formatted(i));
+    String query = "SELECT ?o { <urn:b:5> ?p ?o }";
+    IntFunction<Endpoint.Reply> ask =
+        team -> {
+          Endpoint.Reply reply =
+              heaps.endpoint.query(
+                  query, "timeout=200&sameAs=urn:store:main&sameAs=urn:team:" + team, Endpoint.TSV);
+          assertFalse(reply.text().contains("has waited for others"), reply.text());
+          return reply;
+        };
+    List<Endpoint.Reply> answers = heaps.together(4, ask);
+    assertFalse(answers.isEmpty());
+    answers.forEach(answer -> heaps.assertRows(1, answer));
   }
 
   /** A graph this small is listed in each shard's commit, in a fraction of its size as objects. */
