@@ -62,6 +62,7 @@ final class CopyBuilder {
   private final Executor threads;
   private final ReentrantLock staging = new ReentrantLock(true);
   private volatile boolean merging;
+  private volatile boolean lacksLedger;
 
   CopyBuilder(
       Copy copy, Network network, LedgerClient ledger, CopyMemoryPool pool, Executor threads) {
@@ -83,6 +84,11 @@ final class CopyBuilder {
 
     LOG.info("A serving copy of about {} MiB is begun", expectedBytes >> 20);
     Position borrowed = peers.borrow(holders, expectedBytes, this::makeRoom);
+    // If all have lost the ledger, each finds the others stalled. They must not all build.
+    while (borrowed == null && trySnapshot() == null) {
+      snapshot();
+      borrowed = peers.borrow(holders, expectedBytes, this::makeRoom);
+    }
     if (borrowed == null) {
       copy.profile.merging().lock();
       try {
@@ -137,6 +143,11 @@ final class CopyBuilder {
   /** Whether it is building the tables from the replicas. */
   boolean isMerging() {
     return merging;
+  }
+
+  /** Whether its last try for a snapshot has failed, so that nobody should wait for it. */
+  boolean isStalled() {
+    return lacksLedger;
   }
 
   /** Builds the tables from all stores that answer. The others are left lagging. */
@@ -369,13 +380,18 @@ final class CopyBuilder {
 
   /** Minutes of work are not given up because the ledger is away for a while. */
   private Catalog snapshot() {
-    while (true) {
-      copy.checkOpen();
-      try {
-        return Fiber.await(ledger.snapshot());
-      } catch (HindsightException _) {
-        Fiber.sleepNanos(RETRY_NANOS);
+    for (Catalog catalog = trySnapshot(); ; catalog = trySnapshot()) {
+      if (catalog != null) {
+        return catalog;
       }
+      Fiber.sleepNanos(RETRY_NANOS);
     }
+  }
+
+  private @Nullable Catalog trySnapshot() {
+    copy.checkOpen();
+    Catalog catalog = Fiber.await(ledger.snapshot().handle((taken, _) -> taken));
+    lacksLedger = catalog == null;
+    return catalog;
   }
 }

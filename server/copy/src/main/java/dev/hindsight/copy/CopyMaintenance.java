@@ -193,10 +193,13 @@ final class CopyMaintenance implements AutoCloseable {
     return building == null ? target : building.copy().scope();
   }
 
-  /** Whether a copy of a scope is being built, and the last build did not fail. */
+  /** Whether a copy of a scope is being built, that is not stalled, and the last did not fail. */
   boolean isBuilding(CopyScope scope) {
     Kept building = held.next();
-    return building != null && building.copy().scope().equals(scope) && !lastBuildFailed;
+    return building != null
+        && building.copy().scope().equals(scope)
+        && !building.builder().isStalled()
+        && !lastBuildFailed;
   }
 
   /** Whether a copy of a scope is being built, or the next review may begin that. */

@@ -23,6 +23,12 @@ final class Packer {
 
   private static final double LEAST_GAIN = 0.0002;
 
+  /**
+   * The names of what only fills a group's spare room. Thousands of rare predicates would fit in
+   * that room, but not in the {@link GroupSettings}.
+   */
+  private static final int MOST_FILLING_NAME_BYTES = 16_000;
+
   private final GroupCosts workload;
   private final Pieces pieces;
   private final long roomBytes;
@@ -172,6 +178,7 @@ final class Packer {
       }
     }
     long left = roomBytes - pieces.bytes(held);
+    int nameBytesLeft = MOST_FILLING_NAME_BYTES - unreadNameBytes(held);
     for (int piece :
         IntStream.range(0, pieces.count())
             .filter(piece -> !held.get(piece) && pieces.isPredicate(piece))
@@ -180,12 +187,21 @@ final class Packer {
             .toList()) {
       long bytes =
           pieces.with(piece).filter(each -> !held.get(each)).mapToLong(pieces::bytes).sum();
-      if (bytes <= left) {
+      if (bytes <= left && pieces.nameBytes(piece) <= nameBytesLeft) {
+        nameBytesLeft -= pieces.nameBytes(piece);
         pieces.with(piece).forEach(held::set);
         left -= bytes;
       }
     }
     return held;
+  }
+
+  /** A group that is packed again keeps what filled it before. */
+  private int unreadNameBytes(BitSet held) {
+    return held.stream()
+        .filter(piece -> pieces.isPredicate(piece) && users[piece].length == 0)
+        .map(pieces::nameBytes)
+        .sum();
   }
 
   private double value(BitSet held, double[] values) {

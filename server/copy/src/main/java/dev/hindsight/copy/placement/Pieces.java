@@ -1,5 +1,7 @@
 package dev.hindsight.copy.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Counts;
 import dev.hindsight.catalog.Namespaces;
@@ -144,6 +146,11 @@ final class Pieces {
   /** False for a piece that is of use only together with others. */
   boolean isPredicate(int piece) {
     return piece < pieces.size() && pieces.get(piece).predicate != null;
+  }
+
+  /** What it takes to name a {@linkplain #isPredicate predicate's} piece in a placement. */
+  int nameBytes(int piece) {
+    return requireNonNull(pieces.get(piece).predicate).bytes().length;
   }
 
   /** A predicate's piece, and those that come with it. */

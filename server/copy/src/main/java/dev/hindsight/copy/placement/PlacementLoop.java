@@ -46,6 +46,9 @@ public final class PlacementLoop implements AutoCloseable {
   /** Whether too few gateways reported in the last round. */
   private boolean outvoted;
 
+  /** Whether the last round has failed, as when this planner is cut off from the ledger. */
+  private boolean failing;
+
   /**
    * Starts its rounds.
    *
@@ -70,8 +73,14 @@ public final class PlacementLoop implements AutoCloseable {
 
   private void tryRound() {
     try {
+      if (failing) {
+        // Asking the gateways for their traffic would keep another planner from taking over.
+        Fiber.await(ledger.snapshot());
+      }
       round();
+      failing = false;
     } catch (HindsightException failure) {
+      failing = true;
       LOG.info("The serving copies stay as they are: {}", failure.getMessage());
     } catch (RuntimeException failure) {
       LOG.error("Placement skipped a round", failure);

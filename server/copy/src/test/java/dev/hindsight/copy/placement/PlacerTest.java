@@ -32,6 +32,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Twelve gateways in three zones, with room for about 10 of 40 predicates of one size. */
@@ -160,6 +161,27 @@ class PlacerTest {
       assertTrue(holds(group, scope(0)));
       assertEquals(3, group.holders().stream().map(ZONES::get).distinct().count());
     }
+  }
+
+  @Test
+  void thousandsOfRarePredicatesDoNotKeepThePlacementFromBeingPublished() {
+    Counts one = new Counts(1, Degrees.NONE, Degrees.NONE);
+    Namespaces some = Namespaces.of(7);
+    List<CommitRecord.Effect> rare =
+        Stream.generate(
+                () -> Term.iri("urn:uuid:" + new UUID(random.nextLong(), random.nextLong())))
+            .limit(6000)
+            .map(name -> new CommitRecord.Effect(0, name, some, some, 0, one, null))
+            .toList();
+    catalog =
+        catalog.apply(new CommitRecord(new WriteId(0, 0, 0), new int[] {0}, List.of(), rare, 0));
+    limit += limit / 2;
+    rounds(2, 1, 9, 17);
+
+    assertCovered(1, 9, 17);
+    Map<String, String> settings = new HashMap<>();
+    GroupSettings.write(groups, Map.of(), 1).forEach(it -> settings.put(it.key(), it.value()));
+    assertEquals(groups.all().size(), GroupSettings.read(settings).all().size());
   }
 
   @Test

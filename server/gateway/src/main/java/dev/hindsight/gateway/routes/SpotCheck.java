@@ -8,11 +8,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares another node's census with what this gateway finds in one shard of each store. If they
- * differ, one of the two is cut off from that store. For any thread.
+ * Compares another node's census with what this gateway finds in one shard of each store, and in
+ * each shard that either of them has reason to doubt. If they differ, one of the two is cut off
+ * from that store. For any thread.
  */
 public final class SpotCheck {
   /**
@@ -39,31 +41,45 @@ public final class SpotCheck {
   /** The other's census, unless this gateway finds otherwise. It does not fail. */
   public CompletableFuture<Optional<ReplicaCensus>> check(
       Layout layout, CompletableFuture<Optional<ReplicaCensus>> told) {
-    // Always the same ones, so that the verdict is steady.
-    List<Shard> samples =
-        layout.liveStores().stream()
-            .map(store -> layout.shardsOf(store.id()))
-            .map(shards -> shards.get(Math.floorMod(network.self().hashCode(), shards.size())))
-            .toList();
-    Findings known = last;
-    if (known == null
-        || Time.nanos() - known.nanos >= keptNanos
-        || !known.samples.equals(samples)) {
-      return checkAfresh(samples, told);
-    }
     return told.thenCompose(
-        other -> other.stream().allMatch(known::bearOut) ? told : checkAfresh(samples, told));
+        other -> other.map(census -> check(samples(layout, census), census)).orElse(told));
   }
 
-  private CompletableFuture<Optional<ReplicaCensus>> checkAfresh(
-      List<Shard> samples, CompletableFuture<Optional<ReplicaCensus>> told) {
+  /** The usual ones are always the same, so that the verdict is steady. */
+  private List<Shard> samples(Layout layout, ReplicaCensus other) {
+    List<List<Shard>> stores =
+        layout.liveStores().stream().map(store -> layout.shardsOf(store.id())).toList();
+    return Stream.concat(
+            stores.stream()
+                .map(shards -> shards.get(Math.floorMod(network.self().hashCode(), shards.size()))),
+            stores.stream()
+                .flatMap(List::stream)
+                .filter(shard -> !other.hasMajority(shard) || isSilent(shard)))
+        .distinct()
+        .toList();
+  }
+
+  private boolean isSilent(Shard shard) {
+    return shard.voters().stream().filter(voter -> !network.isSilent(voter)).count()
+        < shard.majority();
+  }
+
+  private CompletableFuture<Optional<ReplicaCensus>> check(
+      List<Shard> samples, ReplicaCensus other) {
     long nanos = Time.nanos();
-    return told.thenCombine(
-        ReplicaCensus.take(network, samples),
-        (other, own) -> {
-          Findings found = new Findings(samples, own, nanos);
-          last = found;
-          return other.filter(found::bearOut);
-        });
+    Findings known = last;
+    if (known != null
+        && nanos - known.nanos < keptNanos
+        && known.samples.equals(samples)
+        && known.bearOut(other)) {
+      return CompletableFuture.completedFuture(Optional.of(other));
+    }
+    return ReplicaCensus.take(network, samples)
+        .thenApply(
+            own -> {
+              Findings found = new Findings(samples, own, nanos);
+              last = found;
+              return Optional.of(other).filter(found::bearOut);
+            });
   }
 }

@@ -16,6 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpotCheckTest implements Network {
   private static final Layout LAYOUT =
@@ -23,6 +25,7 @@ class SpotCheckTest implements Network {
 
   private int probes;
   private boolean reaches = true;
+  private String silent = "";
   private final ReplicaCensus sound = ReplicaCensus.take(this, LAYOUT).join();
 
   @Override
@@ -34,9 +37,14 @@ class SpotCheckTest implements Network {
   public CompletableFuture<byte[]> call(
       String node, Service service, byte[] request, long timeoutMillis) {
     probes++;
-    return reaches
+    return reaches && !node.equals(silent)
         ? CompletableFuture.completedFuture(new Encoder().number(7).bool(true).toBytes())
         : CompletableFuture.failedFuture(new IllegalStateException());
+  }
+
+  @Override
+  public boolean isSilent(String node) {
+    return node.equals(silent);
   }
 
   private static boolean believes(SpotCheck check, ReplicaCensus told) {
@@ -81,6 +89,21 @@ class SpotCheckTest implements Network {
           reaches = true;
           assertTrue(believes(check, sound), "findings that disagree are not kept");
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n0", "n1", "n2"})
+  void oneCutLinkIsNoticedWhicheverShardAndWhoseverItIs(String node) {
+    Layout layout =
+        Layout.EMPTY.with(
+            new LayoutChange.AddStore("a", List.of(List.of("n0"), List.of("n1"), List.of("n2"))));
+    var whole = ReplicaCensus.take(this, layout).thenApply(Optional::of);
+    silent = node;
+    var lacking = ReplicaCensus.take(this, layout).thenApply(Optional::of);
+
+    assertEquals(Optional.empty(), new SpotCheck(this, 3).check(layout, whole).join());
+    silent = "";
+    assertEquals(Optional.empty(), new SpotCheck(this, 3).check(layout, lacking).join());
   }
 
   @Test

@@ -143,6 +143,8 @@ public final class ShardingLoop implements Network.Handler, AutoCloseable {
       sharder = null;
       return Sharder.IDLE_PAUSE;
     }
+    // An idle sharder asks the ledger nothing, and would stay in charge while it is cut off.
+    Fiber.await(ledger.layout(-1, 0));
     Sharder running = sharder;
     if (running == null) {
       running =

@@ -30,6 +30,9 @@ final class RelayedRounds {
   /** A first catalog of very many names takes seconds to send. */
   private static final int FIRST_CATALOG_ATTEMPTS = 32;
 
+  /** How often it first does so because a member's feed is ahead of the relay. */
+  private static final int OVERTAKEN_ATTEMPTS = 3;
+
   private static final long REST_MILLIS = 20;
 
   /** What remains to be done once a relay has named a version, or the members have served. */
@@ -66,7 +69,7 @@ final class RelayedRounds {
             relays,
             home,
             new RelayedRequest.Patience(firstNanos + slackNanos, slackNanos, false),
-            relay -> ask(new Parent(relay, true), home),
+            relay -> ask(new Parent(relay, true), home, attempts > ATTEMPTS - OVERTAKEN_ATTEMPTS),
             () ->
                 direct
                     .get()
@@ -90,7 +93,8 @@ final class RelayedRounds {
             });
   }
 
-  private CompletableFuture<Rest> ask(Parent relay, ScheduledExecutorService home) {
+  private CompletableFuture<Rest> ask(
+      Parent relay, ScheduledExecutorService home, boolean isEarly) {
     RoundQuestion question = follower.question(true, CommitBatch.NONE);
     long confirmedBefore = follower.confirmed();
     return relays
@@ -105,7 +109,12 @@ final class RelayedRounds {
         .thenApply(
             reply -> {
               Answer answer = follower.answer(relay, question, reply);
-              if (answer.known() < confirmedBefore || followed.version() > follower.confirmed()) {
+              if (isEarly && answer.known() >= confirmedBefore && isOvertakenByMember()) {
+                // That member may be the only one in reach, so that only the relay can serve.
+                follower.adopt(relay);
+                return () -> CompletableFuture.completedFuture(Optional.empty());
+              }
+              if (answer.known() < confirmedBefore || isOvertakenByMember()) {
                 // The ledger has lost commits, or a member told of a version that a later round
                 // might miss.
                 throw new HindsightException(
@@ -114,6 +123,10 @@ final class RelayedRounds {
               }
               return () -> catchUp(relay, answer, home);
             });
+  }
+
+  private boolean isOvertakenByMember() {
+    return followed.version() > follower.confirmed();
   }
 
   private CompletableFuture<Optional<ReadRound.Result>> catchUp(

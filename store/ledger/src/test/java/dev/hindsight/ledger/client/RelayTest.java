@@ -23,6 +23,7 @@ import dev.hindsight.ledger.raft.TestLedger;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.ledger.relay.RelayedCommands;
 import dev.hindsight.wire.Fiber;
+import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.LocalNetworks;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
@@ -30,6 +31,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -209,6 +211,43 @@ final class RelayTest {
                       LoopTimers.current(),
                       TimeUnit.MINUTES.toNanos(1),
                       () -> CompletableFuture.completedFuture(fromMembers))));
+    }
+  }
+
+  /** The one member that it reaches sends it a commit while the relay's answer is on its way. */
+  @Test
+  void aNodeThatReachesNoMajorityAsksItsRelayAgain(@TempDir Path folder) {
+    try (TestLedger ledger = new TestLedger(folder, 3)) {
+      Relay.start(ledger.networks.start("r0"), ledger.names, RELAYS.size());
+      FollowedCatalog followed = new FollowedCatalog();
+      followed.jumpTo(ledger.read());
+      AtomicBoolean isFirst = new AtomicBoolean(true);
+      Network overtaken =
+          new ForwardingNetwork(ledger.networks.start("g")) {
+            @Override
+            public CompletableFuture<byte[]> call(
+                String node, Service service, byte[] request, long timeoutMillis) {
+              return super.call(node, service, request, timeoutMillis)
+                  .thenApplyAsync(
+                      reply -> {
+                        if (isFirst.getAndSet(false)) {
+                          ledger.write(1);
+                          followed.jumpTo(ledger.read());
+                        }
+                        return reply;
+                      });
+            }
+          };
+
+      ReadRound.Result result =
+          Fiber.await(
+              rounds(overtaken, followed)
+                  .run(
+                      LoopTimers.current(),
+                      TimeUnit.MINUTES.toNanos(1),
+                      () -> CompletableFuture.failedFuture(new IllegalStateException())));
+
+      assertEquals(ledger.read().version(), result.catalog().version());
     }
   }
 
