@@ -57,6 +57,7 @@ final class Placer {
   private final Calibration calibration = new Calibration();
   private final Headroom headroom = new Headroom();
   private final NeedCounts history = new NeedCounts();
+  private Set<String> listed = Set.of();
   private NeedCounts fresh = new NeedCounts();
   private @Nullable List<Group> proposal;
   private int wins;
@@ -75,7 +76,7 @@ final class Placer {
   /** Takes in the reports of the gateways that answered, and their queries since the last round. */
   void hear(List<String> gateways, Map<String, CopyReport> answered, NeedCounts traffic) {
     // One that has been removed is gone at once, and keeps no place.
-    Set<String> listed = Set.copyOf(gateways);
+    listed = Set.copyOf(gateways);
     silences.keySet().retainAll(listed);
     reports.keySet().retainAll(listed);
     for (String gateway : gateways) {
@@ -106,7 +107,8 @@ final class Placer {
   }
 
   /** The groups from now on, which are usually the present ones. */
-  Groups decide(Catalog catalog, Groups present) {
+  Groups decide(Catalog catalog, Groups published) {
+    Groups present = withoutRemoved(published);
 
     long copiedStores =
         reports.values().stream().mapToLong(CopyReport::copiedStores).reduce(-1, (a, b) -> a & b);
@@ -175,6 +177,17 @@ final class Placer {
       }
     }
     return withLeavers(present.wanted(), present, present.reason());
+  }
+
+  /** A group that has lost all its holders keeps their names, until it is given others. */
+  private Groups withoutRemoved(Groups groups) {
+    List<Group> all = new ArrayList<>();
+    for (Group group : groups.all()) {
+      List<String> left = group.holders().stream().filter(listed::contains).toList();
+      all.add(
+          left.isEmpty() ? group : new Group(group.scope(), left, group.leavers(), group.share()));
+    }
+    return new Groups(List.copyOf(all), groups.reason());
   }
 
   /** The gateways that cannot hold everything. One in a group leaves it only with room to spare. */

@@ -20,6 +20,7 @@ import dev.hindsight.copy.CopySettings;
 import dev.hindsight.copy.Sizes;
 import dev.hindsight.core.Term;
 import dev.hindsight.sparql.Queries;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -46,6 +47,7 @@ class PlacerTest {
 
   private final Random random = new Random(1);
   private final Set<String> silent = new HashSet<>();
+  private final List<String> listed = new ArrayList<>(GATEWAYS);
   private final Map<String, Long> held = new HashMap<>();
   private final Map<String, Long> heldBytes = new HashMap<>();
   private Catalog catalog =
@@ -121,7 +123,7 @@ class PlacerTest {
                 ""));
       }
     }
-    placer.hear(GATEWAYS, reports, traffic);
+    placer.hear(listed, reports, traffic);
     groups = placer.decide(catalog, groups);
   }
 
@@ -297,6 +299,19 @@ class PlacerTest {
     for (Group group : groups.wanted()) {
       assertTrue(group.holders().stream().filter(name -> !silent.contains(name)).count() >= 2);
     }
+  }
+
+  @Test
+  void aRemovedGatewayLosesItsSeatAtOnce() {
+    rounds(2, 1, 9, 17);
+    String removed = groups.wanted().getFirst().holders().getFirst();
+    silent.add(removed);
+    listed.remove(removed);
+
+    rounds(1, 1, 9, 17);
+
+    assertCovered(1, 9, 17);
+    assertTrue(groups.all().stream().noneMatch(group -> group.holders().contains(removed)));
   }
 
   @Test
