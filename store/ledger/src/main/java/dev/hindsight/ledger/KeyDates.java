@@ -1,5 +1,6 @@
 package dev.hindsight.ledger;
 
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import java.time.Duration;
@@ -37,6 +38,7 @@ public final class KeyDates {
   private static final long MARK = 0x2DA7EDL << DATE_BITS;
 
   private static final String IN_TEXT = Command.Commit.ALIAS + "@";
+  private static final String LATE_IN_TEXT = Command.Commit.ALIAS + "~";
   private static final Pattern UUID_7 =
       Pattern.compile(
           "\"?(\\p{XDigit}{8})-(\\p{XDigit}{4})-7\\p{XDigit}{3}-[89abAB]\\p{XDigit}{3}-\\p{XDigit}{12}\"?");
@@ -84,15 +86,32 @@ public final class KeyDates {
 
   /** Adds a date, if there is one, to a commit's key that has a fingerprint. */
   public static String withDate(String key, long date) {
-    int end = key.indexOf(' ');
-    return date == NONE ? key : key.substring(0, end) + IN_TEXT + date + key.substring(end);
+    return with(IN_TEXT, key, date);
   }
 
-  /** The date that {@link #withDate} gave a commit's key. */
-  public static long ofCommitKey(String key) {
+  /**
+   * Adds a date that counts only from level 4, for a spelling that earlier gateways take for
+   * undated. The ledger decides, since the level may rise while a write is under way.
+   */
+  public static String withLateDate(String key, long date) {
+    return with(LATE_IN_TEXT, key, date);
+  }
+
+  private static String with(String mark, String key, long date) {
     int end = key.indexOf(' ');
-    int at = key.lastIndexOf(IN_TEXT, end);
-    return at < 0 ? NONE : Long.parseLong(key, at + IN_TEXT.length(), end, 10);
+    return date == NONE ? key : key.substring(0, end) + mark + date + key.substring(end);
+  }
+
+  /** The date of a commit's key, at a level from 3 on. */
+  public static long ofCommitKey(String key, int level) {
+    long date = after(IN_TEXT, key);
+    return date == NONE && level >= Release.FOURTH_LEVEL ? after(LATE_IN_TEXT, key) : date;
+  }
+
+  private static long after(String mark, String key) {
+    int end = key.indexOf(' ');
+    int at = key.lastIndexOf(mark, end);
+    return at < 0 ? NONE : Long.parseLong(key, at + mark.length(), end, 10);
   }
 
   /** The second half of a key's hash from level 3. That of an undated key never reads as a date. */

@@ -361,7 +361,7 @@ public final class Call implements AutoCloseable {
     list(description);
   }
 
-  boolean isWatching() {
+  public boolean isWatching() {
     return watching;
   }
 

@@ -91,9 +91,11 @@ public final class RunningRoutes {
     return call.rights().admin() == Rights.ALL ? null : call.caller().identity();
   }
 
+  /** Admission bounds the requests that work, but there may be many thousands that only watch. */
   Map<String, Object> listOwn(Call call) {
-    return Map.of(
-        "queries", running.of(ownerFor(call)).values().stream().map(this::describe).toList());
+    Collection<Call> all = running.of(ownerFor(call)).values();
+    long most = MAX_LISTED + all.stream().filter(each -> !each.isWatching()).count();
+    return Map.of("queries", all.stream().limit(most).map(this::describe).toList());
   }
 
   Map<String, Object> cancel(Call call, String id) {

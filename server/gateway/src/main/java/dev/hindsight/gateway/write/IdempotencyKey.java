@@ -38,6 +38,10 @@ public final class IdempotencyKey {
 
   private final Call call;
   private final long date;
+
+ /** Whether gateways of an earlier release would take the key for undated. */
+ private final boolean isDatedLate;
+
   private String request;
   private volatile boolean repeat;
 
@@ -50,19 +54,25 @@ public final class IdempotencyKey {
     String given = call.exchange().header("Idempotency-Key");
     List<String> spellings = given == null ? List.of() : spellingsOf(call, given);
     request = given == null ? "" : identify(call, spellings, content);
-    date = given == null ? KeyDates.NONE : KeyDates.ofClientKey(spellings.getFirst());
+    date = spellings.stream().mapToLong(KeyDates::ofClientKey).max().orElse(KeyDates.NONE);
+    isDatedLate = given != null && KeyDates.ofClientKey(given) != date;
   }
 
-  /** That under which the key is recorded, and that under which a try below level 4 was. */
+  private String dated(String key) {
+    return isDatedLate ? KeyDates.withLateDate(key, date) : KeyDates.withDate(key, date);
+  }
+
+  /** That under which the key is recorded, and then that of a try on the other side of level 4. */
   private static List<String> spellingsOf(Call call, String given) {
     if (given.isEmpty() || given.length() > MAX_KEY_CHARACTERS) {
       throw new HindsightException(
           ErrorCode.BAD_REQUEST, "an Idempotency-Key has 1 to 1,024 characters");
     }
     String normal = KeyDates.normalized(given, Time.epochMillis());
-    return normal.equals(given) || call.backend().network().level() < Release.FOURTH_LEVEL
-        ? List.of(given)
-        : List.of(normal, given);
+    if (normal.equals(given)) {
+      return List.of(given);
+    }
+    return call.backend().network().level() < Release.FOURTH_LEVEL ? List.of(given, normal) : List.of(normal, given);
   }
 
   /** For a change that is not of the data, whose key counts in this cluster alone. */
@@ -104,7 +114,7 @@ public final class IdempotencyKey {
 
   /** The ledger keeps only a key's version and fingerprint, so that has the answer's status too. */
   String text() {
-    return KeyDates.withDate(isGiven() && creates() ? request + "+" : request, date);
+    return dated(isGiven() && creates() ? request + "+" : request);
   }
 
   void creates(boolean graph) {
@@ -247,8 +257,7 @@ public final class IdempotencyKey {
 
   private boolean hadOtherTarget(String target, boolean notesIt) {
     String intent =
-        KeyDates.withDate(
-            TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target, date);
+        dated(TokenSecrets.hash(Command.Commit.formsOf(request).getFirst()) + " " + target);
     Writer writer = call.backend().writer();
     try {
       if (!notesIt) {

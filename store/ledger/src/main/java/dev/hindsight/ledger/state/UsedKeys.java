@@ -61,6 +61,7 @@ public final class UsedKeys {
   private boolean keepsExpired;
 
   private boolean readsDates;
+  private int level;
 
   private boolean leavesExpired;
 
@@ -83,6 +84,7 @@ public final class UsedKeys {
   }
 
   void followLevel(int level) {
+ this.level = level;
     keepsExpired = level >= Release.SECOND_LEVEL;
     readsDates = level >= Release.THIRD_LEVEL;
     leavesExpired = level >= Release.FOURTH_LEVEL;
@@ -126,7 +128,7 @@ public final class UsedKeys {
   }
 
   private long dateOf(String key) {
-    return readsDates ? KeyDates.ofCommitKey(key) : KeyDates.NONE;
+    return readsDates ? KeyDates.ofCommitKey(key, level) : KeyDates.NONE;
   }
 
   private @Nullable Outcome outcomeOfForm(String key, long date) {

@@ -1,5 +1,7 @@
 package dev.hindsight.ledger.state;
 
+import dev.hindsight.catalog.Change;
+import java.util.function.BinaryOperator;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -203,10 +205,25 @@ class DatedKeysTest {
   }
 
   @Test
+  void triesOnEitherSideOfLevelFourApplyOnceInEitherOrder() {
+    BinaryOperator<String> spelt = (first, alias) -> KeyDates.withLateDate(first + "|" + alias + " content", NOW);
+    assertInstanceOf(Outcome.Committed.class, write(spelt.apply("{early}", "early")));
+    // As a gateway of the last release sends it.
+    assertInstanceOf(Outcome.Duplicate.class, write("{early} content"));
+
+    state.execute(new Command.Amend(new WriteId(state.catalog().version(), 2, 0), new Change.RaiseLevel(Release.FOURTH_LEVEL)), 2);
+
+    assertInstanceOf(Outcome.Duplicate.class, write(spelt.apply("early", "{early}")));
+    assertInstanceOf(Outcome.Committed.class, write(spelt.apply("late", "{late}")));
+    assertInstanceOf(Outcome.Duplicate.class, write(spelt.apply("{late}", "late")));
+    assertInstanceOf(Outcome.Duplicate.class, write(key("late", NOW)));
+  }
+
+  @Test
   void onlyAUuidOfVersion7HasADate() {
     assertEquals(1645557742000L, KeyDates.ofClientKey("017F22E2-79B0-7CC3-98C4-DC0C0C07398F"));
     assertEquals(1645557742000L, KeyDates.ofClientKey("\"017f22e2-79b0-7cc3-98c4-dc0c0c07398f\""));
     assertEquals(KeyDates.NONE, KeyDates.ofClientKey("017f22e2-79b0-4cc3-98c4-dc0c0c07398f"));
-    assertEquals(KeyDates.NONE, KeyDates.ofCommitKey("key content|@5"));
+    assertEquals(KeyDates.NONE, KeyDates.ofCommitKey("key content|@5", Release.FOURTH_LEVEL));
   }
 }

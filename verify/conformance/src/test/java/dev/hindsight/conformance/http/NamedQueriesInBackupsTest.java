@@ -51,6 +51,20 @@ class NamedQueriesInBackupsTest extends OnTwoClusters {
   }
 
   @Test
+  void aKeyedChangeIsNotAppliedAgainAfterARestore() {
+    write(primary, 1).ok();
+    save();
+    NamedQueriesTest.put(primary.with("Idempotency-Key", "put"), "panel", "ASK {} # 1").ok();
+    NamedQueriesTest.put(primary, "panel", "ASK {} # 2").ok();
+    save();
+    assertEquals(0, run(other, "restore", saved));
+
+    NamedQueriesTest.put(other.with("Idempotency-Key", "put"), "panel", "ASK {} # 1").ok();
+
+    assertEquals("ASK {} # 2", text(other, "panel"));
+  }
+
+  @Test
   void theyOutliveAForcedStart() throws IOException {
     put(primary, "lasting", "ASK {}");
     first.isolate("b");
