@@ -1,8 +1,8 @@
 package dev.hindsight.ledger;
 
-import dev.hindsight.core.Release;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.Release;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.regex.Matcher;

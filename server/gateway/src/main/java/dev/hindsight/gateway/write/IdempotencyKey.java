@@ -39,8 +39,8 @@ public final class IdempotencyKey {
   private final Call call;
   private final long date;
 
- /** Whether gateways of an earlier release would take the key for undated. */
- private final boolean isDatedLate;
+  /** Whether gateways of an earlier release would take the key for undated. */
+  private final boolean isDatedLate;
 
   private String request;
   private volatile boolean repeat;
@@ -72,7 +72,9 @@ public final class IdempotencyKey {
     if (normal.equals(given)) {
       return List.of(given);
     }
-    return call.backend().network().level() < Release.FOURTH_LEVEL ? List.of(given, normal) : List.of(normal, given);
+    return call.backend().network().level() < Release.FOURTH_LEVEL
+        ? List.of(given, normal)
+        : List.of(normal, given);
   }
 
   /** For a change that is not of the data, whose key counts in this cluster alone. */

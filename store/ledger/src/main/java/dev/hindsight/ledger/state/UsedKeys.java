@@ -84,7 +84,7 @@ public final class UsedKeys {
   }
 
   void followLevel(int level) {
- this.level = level;
+    this.level = level;
     keepsExpired = level >= Release.SECOND_LEVEL;
     readsDates = level >= Release.THIRD_LEVEL;
     leavesExpired = level >= Release.FOURTH_LEVEL;

@@ -1,13 +1,12 @@
 package dev.hindsight.ledger.state;
 
-import dev.hindsight.catalog.Change;
-import java.util.function.BinaryOperator;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.CommitRecord;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Decoder;
@@ -22,6 +21,7 @@ import dev.hindsight.ledger.Writes;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -206,12 +206,17 @@ class DatedKeysTest {
 
   @Test
   void triesOnEitherSideOfLevelFourApplyOnceInEitherOrder() {
-    BinaryOperator<String> spelt = (first, alias) -> KeyDates.withLateDate(first + "|" + alias + " content", NOW);
+    BinaryOperator<String> spelt =
+        (first, alias) -> KeyDates.withLateDate(first + "|" + alias + " content", NOW);
     assertInstanceOf(Outcome.Committed.class, write(spelt.apply("{early}", "early")));
     // As a gateway of the last release sends it.
     assertInstanceOf(Outcome.Duplicate.class, write("{early} content"));
 
-    state.execute(new Command.Amend(new WriteId(state.catalog().version(), 2, 0), new Change.RaiseLevel(Release.FOURTH_LEVEL)), 2);
+    state.execute(
+        new Command.Amend(
+            new WriteId(state.catalog().version(), 2, 0),
+            new Change.RaiseLevel(Release.FOURTH_LEVEL)),
+        2);
 
     assertInstanceOf(Outcome.Duplicate.class, write(spelt.apply("early", "{early}")));
     assertInstanceOf(Outcome.Committed.class, write(spelt.apply("late", "{late}")));

@@ -39,7 +39,7 @@ class HiddenStoreWalkTest {
 
   /** What differs between any two clusters, or any two runs. */
   private static final String BY_CHANCE =
-      "\"(seconds|start|ended|token|id|time|eras|salts|millis|\\w*Millis|(?!work)\\w*Micros)\":(\"[^\"]*\"|[-.\\dE]+|\\{[^}]*})"
+      "\"(seconds|start|ended|token|id|time|eras?|digest|salts|millis|\\w*Millis|(?!work)\\w*Micros)\":(\"[^\"]*\"|[-.\\dE]+|\\{[^}]*})"
           + "|H (era|time) \\S+";
 
   @TempDir Path folder;
@@ -199,6 +199,17 @@ class HiddenStoreWalkTest {
       }
     }
     return found;
+  }
+
+  /** It has the random ids of named queries, so it is compared within one cluster. */
+  @Test
+  void theDigestOfTheSettingsDoesNotFollowAHiddenStore() {
+    String before = rich.tenant.get("/settings").ok().json().required("digest").asText();
+
+    rich.write(rich.root, "b", "INSERT DATA { GRAPH <urn:more> { <urn:s> <urn:p> 4 } }");
+    SampleRequest.of(Endpoint.SET_SOURCE, source.address() + "dump.ttl").sendTo(rich.root).ok();
+
+    assertEquals(before, rich.tenant.get("/settings").ok().json().required("digest").asText());
   }
 
   @Test
