@@ -222,6 +222,8 @@ class DatedKeysTest {
     assertInstanceOf(Outcome.Committed.class, write(spelt.apply("late", "{late}")));
     assertInstanceOf(Outcome.Duplicate.class, write(spelt.apply("{late}", "late")));
     assertInstanceOf(Outcome.Duplicate.class, write(key("late", NOW)));
+    assertInstanceOf(Outcome.Committed.class, write(key("plain", NOW)));
+    assertInstanceOf(Outcome.Duplicate.class, write(spelt.apply("{plain}", "plain")));
   }
 
   @Test
