@@ -172,7 +172,7 @@ final class Follower {
             if (!goal.eras().containsKey(state.era())) {
               requireSamePrimary(state);
             }
-            settings.giveBeforeData(wanted, state);
+            settings.giveBeforeData(wanted, goal, state);
           }
           if (origin != null && state.era() != 0 && !origin.addresses().equals(noted)) {
             if (!origin.addresses().equals(status.primary())) {
@@ -183,7 +183,7 @@ final class Follower {
           if (wanted != null
               && state.version() == goal.through()
               && goal.includes(state.era(), state.version())) {
-            settings.giveAfterData(wanted, state);
+            settings.giveAfterData(wanted, goal, state);
           }
           return step(state, newest, goal);
         });

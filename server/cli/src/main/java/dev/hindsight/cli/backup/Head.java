@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.catalog.PrimaryVersion;
 import dev.hindsight.catalog.Ancestry;
 import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
@@ -48,6 +49,10 @@ record Head(
   /** The present one. Their numbers rise. */
   long era() {
     return Collections.max(eras.keySet());
+  }
+
+  PrimaryVersion last() {
+    return new PrimaryVersion(era(), through);
   }
 
   /** Whether the cluster's history leads through a version of an era. */

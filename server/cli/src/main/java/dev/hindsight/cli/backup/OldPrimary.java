@@ -100,11 +100,11 @@ final class OldPrimary {
       standby.advance(
           status -> {
             Standby state = status.required();
-            settings.giveBeforeData(wanted, state);
+            settings.giveBeforeData(wanted, head, state);
             if (step(standby, state, head)) {
               return true;
             }
-            settings.giveAfterData(wanted, state);
+            settings.giveAfterData(wanted, head, state);
             new StandbySteps(standby).noteTime(state, head);
             return false;
           });

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.catalog.PrimaryVersion;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.SourceCommand;
 import dev.hindsight.cli.client.StoredQuery;
@@ -29,6 +30,11 @@ record SettingsClient(GatewayClient client) {
           ErrorCode.STANDBY,
           ErrorCode.CONFLICT,
           ErrorCode.UNKNOWN_STORE);
+
+  /** Says whose settings come next, so that nobody gives it earlier ones any more. */
+  void announce(PrimaryVersion version) throws IOException {
+    claimIfKnown("version", version.text());
+  }
 
   /** Has its paths reach the same graphs. */
   void addGraphBases(List<String> wanted, SavedSettings present) throws IOException {

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import dev.hindsight.catalog.PrimaryVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -26,6 +27,7 @@ final class SettingsReader {
    * @param millis the version has every write that was acknowledged by this time of day
    * @param digest changes with the settings, and with the stores and the level
    * @param gateways the addresses of all the cluster's gateways. None below level 3
+   * @param primaryVersion the latest whose settings the cluster, as a standby, has begun to get
    */
   record Snapshot(
       long era,
@@ -33,6 +35,7 @@ final class SettingsReader {
       long millis,
       String digest,
       List<String> gateways,
+      PrimaryVersion primaryVersion,
       SavedSettings settings) {}
 
   private final GatewayClient client;
@@ -76,6 +79,7 @@ final class SettingsReader {
         millis,
         answer.required("digest").asText(),
         gatewaysIn(answer),
+        PrimaryVersion.parse(answer.required("primaryVersion").asText()),
         given.isMissingNode()
             ? requireNonNull(last).settings
             : settingsOf(
@@ -148,7 +152,7 @@ final class SettingsReader {
             !hasAll ? List.of() : moved ? listedQueries() : knownQueries,
             hasAll ? client.json(client.request("/sources")) : List.of(),
             millis);
-    return new Snapshot(era, version, millis, era + "-" + version, gatewaysIn(listing), settings);
+    return new Snapshot(era, version, millis, era + "-" + version, gatewaysIn(listing), PrimaryVersion.NONE, settings);
   }
 
   private List<StoredQuery> listedQueries() throws IOException {

@@ -1,5 +1,6 @@
 package dev.hindsight.cli.backup;
 
+import org.apache.commons.io.function.IOBiConsumer;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.StoredQuery;
 import java.io.IOException;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes a standby's settings equal to its primary's, by comparing them with those that it has. Each
  * change holds only while the standby is in the state that was read.
+ *
+ * <p>A promotion and a follower of an older backup may both be at work. So each announces its
+ * version before its first change, and one that finds a later version changes nothing.
  */
 final class StandbySettings {
   /** Two readings of one refresh's time differ by the time that their requests took. */
@@ -19,12 +23,10 @@ final class StandbySettings {
   private final StandbyClient standby;
   private final SettingsReader reader;
 
-  /**
-   * What was last compared before data, and after. What the standby refused then, it still does.
-   */
-  private @Nullable Compared before;
+  /** The last comparison that changed nothing. What the standby refused then, it still does. */
+  private @Nullable Compared beforeData;
 
-  private @Nullable Compared after;
+  private @Nullable Compared afterData;
 
   private record Compared(SavedSettings wanted, String digest) {}
 
@@ -37,22 +39,41 @@ final class StandbySettings {
    * Gives those that must not be older than its data. It fails until the standby has each store
    * that they name.
    */
-  void giveBeforeData(SavedSettings wanted, Standby state) throws IOException {
+  void giveBeforeData(SavedSettings wanted, Head head, Standby state) throws IOException {
+    beforeData =
+        give(
+            wanted,
+            head,
+            state,
+            beforeData,
+            (client, present) -> {
+              client.announce(head.last());
+              client.confine(wanted.noCopy(), present);
+              client.addGraphBases(wanted.graphBases(), present);
+              giveSources(client, wanted.sources(), present.sources());
+              if (!wanted.schema().equals(present.schema())) {
+                client.setSchema(wanted.schema());
+              }
+              giveQueries(client, wanted, present);
+            });
+  }
+
+  /** Gives the comparison if it has changed nothing, so that it need not be made again. */
+  private @Nullable Compared give(
+      SavedSettings wanted,
+      Head head,
+      Standby state,
+      @Nullable Compared last,
+      IOBiConsumer<SettingsClient, SavedSettings> changes)
+      throws IOException {
     SettingsReader.Snapshot now = reader.read();
     Compared compared = new Compared(wanted, now.digest());
-    if (compared.equals(before)) {
-      return;
+    if (compared.equals(last) || now.primaryVersion().isAfter(head.last())) {
+      return last;
     }
-    SavedSettings present = now.settings();
     SettingsClient client = new SettingsClient(standby.stepping(state, state));
-    client.confine(wanted.noCopy(), present);
-    client.addGraphBases(wanted.graphBases(), present);
-    giveSources(client, wanted.sources(), present.sources());
-    if (!wanted.schema().equals(present.schema())) {
-      client.setSchema(wanted.schema());
-    }
-    giveQueries(client, wanted, present);
-    before = compared;
+    changes.accept(client, now.settings());
+    return reader.read().digest().equals(now.digest()) ? compared : null;
   }
 
   private static void giveSources(
@@ -92,14 +113,13 @@ final class StandbySettings {
    * Gives those that must not be newer than its data: how fresh a store is, and that it may be
    * copied again.
    */
-  void giveAfterData(SavedSettings wanted, Standby state) throws IOException {
-    SettingsReader.Snapshot now = reader.read();
-    Compared compared = new Compared(wanted, now.digest());
-    if (compared.equals(after)) {
-      return;
-    }
-    SavedSettings present = now.settings();
-    SettingsClient client = new SettingsClient(standby.stepping(state, state));
+  void giveAfterData(SavedSettings wanted, Head head, Standby state) throws IOException {
+    afterData =
+        give(wanted, head, state, afterData, (client, present) -> relax(client, wanted, present));
+  }
+
+  private static void relax(SettingsClient client, SavedSettings wanted, SavedSettings present)
+      throws IOException {
     for (Map.Entry<String, SavedSettings.Refresh> last : wanted.refreshes().entrySet()) {
       SavedSettings.Refresh known = present.refreshes().get(last.getKey());
       if (present.sources().containsKey(last.getKey())
@@ -112,6 +132,5 @@ final class StandbySettings {
         client.release(store);
       }
     }
-    after = compared;
   }
 }

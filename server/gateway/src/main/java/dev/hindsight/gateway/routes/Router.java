@@ -238,6 +238,7 @@ public final class Router implements Consumer<Exchange> {
       case CLAIM_QUERY -> ClaimRoutes.query(call);
       case CLAIM_SOURCE -> claims.source(call);
       case CLAIM_REFRESH -> ClaimRoutes.inherit(call, name, claims::refresh);
+      case CLAIM_VERSION -> ClaimRoutes.inherit(call, name, RestoredState::raiseSettingsVersion);
       case SHOW_SETTINGS -> settings.show(call);
       case LIST_KEYS -> answer(call, KeyRoutes.list(call));
       case REMEMBER_KEYS -> answer(call, KeyRoutes.remember(call));

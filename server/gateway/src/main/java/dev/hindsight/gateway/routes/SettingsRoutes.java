@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.routes;
 
+import dev.hindsight.gateway.write.RestoredState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -45,6 +46,7 @@ record SettingsRoutes(
             "level", catalog.level(),
             "gateways", readiness.gateways(),
             "digest", reading.digest);
+    answer.put("primaryVersion", RestoredState.settingsVersion(catalog).text());
     long characters = 0;
     if (!reading.digest.equals(known)) {
       characters = reading.queries.stream().mapToLong(each -> 200 + each.value().length()).sum();

@@ -1,5 +1,6 @@
 package dev.hindsight.gateway.write;
 
+import dev.hindsight.catalog.PrimaryVersion;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Confinement;
@@ -20,6 +21,7 @@ import java.util.stream.Stream;
 public final class RestoredState {
   private static final String KEY_SCOPE = Standby.SETTING + "/key-scope";
   private static final String GRAPH_BASES = Standby.SETTING + "/graph-bases";
+  private static final String SETTINGS_VERSION = Standby.SETTING + "/settings-version";
 
   private RestoredState() {}
 
@@ -101,6 +103,23 @@ public final class RestoredState {
 
   private static boolean isConfined(Catalog catalog, String store) {
     return Confinement.NONE.asOf(catalog).stores().contains(store);
+  }
+
+  /** The latest of its primary's versions whose settings a standby has begun to get. */
+  public static PrimaryVersion settingsVersion(Catalog catalog) {
+    String text = catalog.settings().get(SETTINGS_VERSION);
+    return text == null ? PrimaryVersion.NONE : PrimaryVersion.parse(text);
+  }
+
+  /** Raises that, and returns the cluster's own version. */
+  public static long raiseSettingsVersion(Call call, String text) {
+    PrimaryVersion given = PrimaryVersion.parse(text);
+    return SettingWriter.change(
+            call,
+            SETTINGS_VERSION,
+            text,
+            (snapshot, before) -> given.isAfter(settingsVersion(snapshot)) ? given.text() : before)
+        .version();
   }
 
   /** Names the schema's graphs, one on each line, and returns the version. */

@@ -1,5 +1,8 @@
 package dev.hindsight.conformance.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.hindsight.gateway.sources.SourceOrder;
+import dev.hindsight.gateway.sources.Source;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -90,14 +93,35 @@ class OutagesTest {
     }
   }
 
+  /** The timeline that it is salvaged from may have removed the source, and then written to it. */
   @Test
-  void onceItIsFencedOnlyTheLoadOfASalvageReplacesIt() throws IOException {
+  void aSalvageEndsItsSourceAndNoOther() throws IOException {
+    LedgerClient ledger = cluster.ledger();
+    SourceOrder order =
+        SourceOrder.read("{\"dump\": \"http://source.invalid/all.nt\"}".getBytes(UTF_8));
+    for (String store : List.of("a", "b")) {
+      ledger.amend(Source.ordered(store, order, null, "none").asSetting()).join();
+    }
+    fenceB(ledger);
+
+    WriteId id = new WriteId(ledger.snapshot().join().version(), 1, 0);
+    ledger.submit(new Command.Salvage(id, 1, List.of(), true)).join();
+
+    assertEquals(List.of("a"), client.get("/sources").ok().json().findValuesAsText("store"));
+  }
+
+  private void fenceB(LedgerClient ledger) throws IOException {
     cluster.stopReplica("b");
     Folders.delete(folder.resolve("b"));
     cluster.networks.heal();
     cluster.startReplica("b");
-    LedgerClient ledger = cluster.ledger();
     SmallCluster.await(() -> ledger.snapshot().join().outages().equals(new Outages(0, 0b10)));
+  }
+
+  @Test
+  void onceItIsFencedOnlyTheLoadOfASalvageReplacesIt() throws IOException {
+    LedgerClient ledger = cluster.ledger();
+    fenceB(ledger);
     Supplier<Client.Reply> load =
         () ->
             client.send(

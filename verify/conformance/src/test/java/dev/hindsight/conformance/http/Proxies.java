@@ -25,7 +25,7 @@ final class Proxies {
           StandbyGate.FROM.toString());
   private static final String NEW_REQUESTS =
       "/claim/.*|/keys/expired.*|/keys\\?store=[^&]*&store=.*";
-  private static final String SETTINGS_REQUESTS = "/settings|/claim/(query|source|refresh|copy)";
+  private static final String SETTINGS_REQUESTS = "/settings|/claim/(query|source|refresh|copy|version)";
   private static final String NEW_FIELDS =
       "\"level\":\\d+,|\"(graphBases|schema)\":\\[[^]]*],|\"noCopy\":\\w+,";
 

@@ -28,6 +28,7 @@ record SampleRequest(String method, String target, String type, String body) {
       case CLAIM_BASE, CLAIM_SCHEMA ->
           at(endpoint, "", "").with("text/plain", "http://other.example");
       case CLAIM_NO_COPY -> at(endpoint, "", "").with("text/plain", "a");
+      case CLAIM_VERSION -> at(endpoint, "", "").with("text/plain", "1 1");
       case CLAIM_COPY -> at(endpoint, "", "").with("text/plain", "inherited");
       case CLAIM_QUERY -> at(endpoint, "", "?name=claimed&owner=").with("text/plain", "ASK {}");
       case CLAIM_SOURCE ->

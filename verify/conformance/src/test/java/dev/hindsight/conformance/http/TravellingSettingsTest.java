@@ -1,5 +1,7 @@
 package dev.hindsight.conformance.http;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.CopyOnWriteArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The settings of a backup or a standby are never older than its data, and never stop that. */
 class TravellingSettingsTest extends WithTravellingSettings {
+  private static final Path RELEASED = Path.of("src/test/old-backups/0.6.0");
   private static final String ONE = "<urn:s> <urn:p> 1 .";
   private static final String ANY = "ASK { ?s ?p ?o }";
 
@@ -82,6 +85,59 @@ class TravellingSettingsTest extends WithTravellingSettings {
 
     assertEquals(0, run(other, "promote", "--primary", primary.url()));
     assertEquals(0, follower.get());
+    assertEquals(last, settingsOf(other));
+  }
+
+  /** Runs a step once a planned move has given the settings, and is about to send its data. */
+  private void promoteAround(Runnable step) throws IOException {
+    try (MockServer slow =
+        MockServer.start(
+            exchange -> {
+              if (exchange.getRequestURI().getPath().equals("/load")) {
+                step.run();
+              }
+              Proxies.pass(exchange, other);
+            })) {
+      assertEquals(0, run(new Client(slow.address(), List.of()), "promote"));
+    }
+  }
+
+  @Test
+  void aFollowerLeavesTheSettingsThatAPlannedMoveHasGivenBeforeItsData() throws Exception {
+    setSource("b", "all.ttl");
+    attach();
+    insert(primary, "a", "urn:store:a").ok();
+    save();
+    long older = newest();
+    primary.send("DELETE", "/sources/b").ok();
+    setNoCopy(first, "b");
+    write(primary, 1).ok();
+    Map<String, String> last = settingsOf(primary);
+    List<Map<String, String>> meanwhile = new CopyOnWriteArrayList<>();
+
+    promoteAround(
+        () -> {
+          if (meanwhile.isEmpty()) {
+            follow(other, "restore");
+            SmallCluster.await(() -> other.get("/standby").json().get("through").asLong() >= older);
+            meanwhile.add(settingsOf(other));
+          }
+        });
+
+    assertEquals(List.of(last), meanwhile);
+    assertEquals(last, settingsOf(other));
+    assertEquals(3, export(other).size());
+  }
+
+  @Test
+  void aPlannedMoveGivesAgainWhatWasUndoneBeforeItsDataCame() throws Exception {
+    attach();
+    setSchema(first, "urn:store:a");
+    write(primary, 1).ok();
+    Map<String, String> last = settingsOf(primary);
+
+    promoteAround(() -> setSchema(second));
+
     assertEquals(last, settingsOf(other));
   }
 
@@ -240,6 +296,48 @@ class TravellingSettingsTest extends WithTravellingSettings {
     save();
     assertEquals(0, run(other, "restore", saved));
     assertSame();
+  }
+
+  @Test
+  void aBackupOfTheLastReleaseGivesThemAll() throws IOException {
+    PathUtils.copyDirectory(RELEASED, saved);
+    follow(other, "restore");
+    SmallCluster.await(() -> other.get("/standby").json().has("through") && export(other).size() == 3);
+
+    assertEquals(
+        List.of("true", "false"), other.get("/stores").json().findValuesAsText("noCopy"));
+    assertEquals("[\"urn:store:a\"]", settingsOf(other).get("schema"));
+    assertEquals("2d", other.get("/sources/b").json().at("/source/maxAge").asText());
+    assertEquals("ASK {}", other.get("/api/q2/text").body());
+  }
+
+  /** What is left of it is just what release 0.4.0 wrote. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void withoutItsOriginThatIsNotWhole() throws IOException {
+    PathUtils.copyDirectory(RELEASED, saved);
+    Files.delete(saved.resolve("origin"));
+
+    assertEquals(1, Shell.run("backup", "--verify", saved).status());
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aFollowerThatDiesAmidAStepLeavesNoLaterSettings() throws Exception {
+    attach();
+    Map<String, String> before = settingsOf(primary);
+    write(primary, 1).ok();
+    setSchema(first, "urn:store:a");
+    save();
+    try (BreakingProxy dying =
+        new BreakingProxy(other, request -> request.startsWith("POST /load"), false)) {
+      FutureTask<Integer> follower = follow(dying.client(), "restore");
+      dying.broken.join();
+      follower.cancel(true);
+    }
+    run(other, "promote", "--leave-primary");
+
+    assertEquals(before, settingsOf(other));
   }
 
   @Test
