@@ -168,11 +168,12 @@ final class Follower {
           heldVersion = state.version();
           SavedSettings wanted =
               origin == null || isPast(goal, state) ? null : origin.settingsAt(goal);
-          if (wanted != null) {
+          if (origin != null && wanted != null) {
             if (!goal.eras().containsKey(state.era())) {
               requireSamePrimary(state);
             }
-            settings.giveBeforeData(wanted, goal, state);
+            settings.giveBeforeData(
+                wanted.confining(releasedOnTheWay(origin, newest, goal, state)), goal, state);
           }
           if (origin != null && state.era() != 0 && !origin.addresses().equals(noted)) {
             if (!origin.addresses().equals(status.primary())) {
@@ -187,6 +188,17 @@ final class Follower {
           }
           return step(state, newest, goal);
         });
+  }
+
+  /** The standby's stores that were {@code --no-copy} in versions which it has yet to pass. */
+  private List<String> releasedOnTheWay(Origin origin, Chain newest, Head goal, Standby state)
+      throws IOException {
+    long from = state.version() == Standby.NOTHING ? newest.base().version() : state.version();
+    List<String> released =
+        state.version() < goal.through() ? origin.releasedAfter(from) : List.of();
+    return released.isEmpty()
+        ? released
+        : released.stream().filter(Backup.stores(client, null).keySet()::contains).toList();
   }
 
   /** Whether a standby has later writes than a head, and so settings that are no older. */

@@ -1,7 +1,7 @@
 package dev.hindsight.cli.backup;
 
-import dev.hindsight.catalog.PrimaryVersion;
 import dev.hindsight.catalog.Ancestry;
+import dev.hindsight.catalog.PrimaryVersion;
 import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.SealedFile;

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,10 +20,16 @@ import org.jspecify.annotations.Nullable;
  * @param url the gateway's address, at which a promotion looks for the old primary
  * @param gateways those of all its cluster's gateways, where it looks next. None below level 3
  * @param settings the newest that are known
- * @param earlier those that they replaced, in case their data was never saved
+ * @param released for each store that has been {@code --no-copy}, the version from which it is
+ *     known not to be. Earlier versions may still need that
+ * @param earlier the settings that were replaced, in case their data was never saved
  */
 record Origin(
-    String url, List<String> gateways, SavedSettings settings, @Nullable Earlier earlier) {
+    String url,
+    List<String> gateways,
+    SavedSettings settings,
+    Map<String, Long> released,
+    @Nullable Earlier earlier) {
   static final String NAME = "origin";
 
   private static final SealedFile FILE = new SealedFile("backup origin", 1);
@@ -44,7 +52,8 @@ record Origin(
       List<String> noCopy = in.list(Decoder::string);
       List<String> gateways = in.hasMore() ? in.list(Decoder::string) : List.of();
       SavedSettings settings = SavedSettings.decodeRest(graphBases, noCopy, in);
-      return new Origin(url, gateways, settings, in.hasMore() ? decodeEarlier(in) : null);
+      Map<String, Long> released = SavedSettings.decodeMap(in, Decoder::number);
+      return new Origin(url, gateways, settings, released, in.hasMore() ? decodeEarlier(in) : null);
     } catch (IOException failure) {
       throw new Damaged(
           Usage.describe(failure)
@@ -67,6 +76,7 @@ record Origin(
         out -> {
           settings.encodeRest(
               encodeStart(out.string(url), settings).list(gateways, Encoder::string));
+          SavedSettings.encodeMap(out, released, Encoder::number);
           if (earlier != null) {
             earlier.settings.encodeRest(
                 encodeStart(out.number(earlier.era).number(earlier.version), earlier.settings));
@@ -84,6 +94,23 @@ record Origin(
     return earlier != null && earlier.version == head.through() && earlier.era == head.era()
         ? earlier.settings
         : settings;
+  }
+
+  /** What {@link #released} becomes with later settings. A dropped store is not among those. */
+  Map<String, Long> releasedBy(SettingsReader.Snapshot later) {
+    Map<String, Long> next = new TreeMap<>(released);
+    settings.noCopy().stream()
+        .filter(store -> !later.settings().noCopy().contains(store))
+        .forEach(store -> next.put(store, later.version()));
+    return next;
+  }
+
+  /** The stores that may have been {@code --no-copy} at a version or since, and are no longer. */
+  List<String> releasedAfter(long version) {
+    return released.entrySet().stream()
+        .filter(store -> store.getValue() > version)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Where a promotion looks for the old primary, in order. */

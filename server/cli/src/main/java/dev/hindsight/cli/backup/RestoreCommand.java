@@ -108,18 +108,18 @@ public final class RestoreCommand implements Callable<Integer> {
       Chain newest = folder.newest();
       folder.contents().requireNewest();
       Head head = newest.head();
+      Origin origin = folder.origin();
       return new Chosen(
-          settingsOf(folder, head), new SavedVersion(newest, head.through(), Instant.MAX));
+          origin == null ? SavedSettings.NONE : origin.settingsAt(head),
+          new SavedVersion(newest, head.through(), Instant.MAX));
     }
-    return new Chosen(settingsOf(folder, null), earlierVersion(folder, to));
-  }
-
-  private static SavedSettings settingsOf(BackupFolder folder, @Nullable Head head)
-      throws IOException {
     Origin origin = folder.origin();
-    return origin == null
-        ? SavedSettings.NONE
-        : head == null ? origin.settings() : origin.settingsAt(head);
+    SavedVersion saved = earlierVersion(folder, to);
+    return new Chosen(
+        origin == null
+            ? SavedSettings.NONE
+            : origin.settings().confining(origin.releasedAfter(saved.manifest().version())),
+        saved);
   }
 
   static SavedVersion earlierVersion(BackupFolder folder, String to) throws IOException {

@@ -37,8 +37,12 @@ final class RestoredSettings {
   void giveQueriesAndSchema() throws IOException {
     SavedSettings present = present();
     Map<String, String> texts =
-        present.queries().stream().collect(Collectors.toMap(StoredQuery::name, StoredQuery::text));
-    for (StoredQuery query : saved.queries()) {
+        present.knownQueries().stream()
+            .collect(Collectors.toMap(StoredQuery::name, StoredQuery::text));
+    if (saved.queries() == null) {
+      System.err.println("The backup has no named queries, since its gateway could not list them.");
+    }
+    for (StoredQuery query : saved.knownQueries()) {
       String own = texts.get(query.name());
       if (own == null) {
         client.put(query);

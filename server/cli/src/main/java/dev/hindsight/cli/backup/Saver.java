@@ -57,7 +57,7 @@ final class Saver implements AutoCloseable {
     this.folder = folder;
     this.store = store;
     Origin origin = folder.originUnlessLost();
-    settings = new SettingsReader(client, origin == null ? SavedSettings.NONE : origin.settings());
+    settings = new SettingsReader(client, origin == null ? null : origin.settings().queries());
   }
 
   /** Saves what is new, and verifies the rest. It says whether that was changes, and not a base. */
@@ -241,7 +241,13 @@ final class Saver implements AutoCloseable {
                 || (head.era() == now.era() && head.through() >= now.version())
             ? null
             : new Origin.Earlier(head.era(), head.through(), held);
-    Origin origin = new Origin(client.url(), now.gateways(), now.settings(), earlier);
+    Origin origin =
+        new Origin(
+            client.url(),
+            now.gateways(),
+            now.settings(),
+            known == null ? Map.of() : known.releasedBy(now),
+            earlier);
     if (!origin.equals(known)) {
       folder.note(origin);
     }

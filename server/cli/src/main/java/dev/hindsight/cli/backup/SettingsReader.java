@@ -1,9 +1,9 @@
 package dev.hindsight.cli.backup;
 
-import dev.hindsight.catalog.PrimaryVersion;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.hindsight.catalog.PrimaryVersion;
 import dev.hindsight.cli.client.GatewayClient;
 import dev.hindsight.cli.client.StoredQuery;
 import dev.hindsight.cli.client.Transfers;
@@ -42,16 +42,16 @@ final class SettingsReader {
   private @Nullable Snapshot last;
 
   /** They stand in for the named queries of an earlier release's gateway that cannot list them. */
-  private List<StoredQuery> knownQueries;
+  private @Nullable List<StoredQuery> knownQueries;
 
   SettingsReader(GatewayClient client) {
-    this(client, SavedSettings.NONE);
+    this(client, null);
   }
 
-  /** For a cluster that is known to have had these settings. */
-  SettingsReader(GatewayClient client, SavedSettings known) {
+  /** For a cluster that is known to have had these queries. */
+  SettingsReader(GatewayClient client, @Nullable List<StoredQuery> known) {
     this.client = client;
-    knownQueries = known.queries();
+    knownQueries = known;
   }
 
   synchronized Snapshot read() {
@@ -112,7 +112,7 @@ final class SettingsReader {
   private static SavedSettings settingsOf(
       JsonNode names,
       List<String> noCopy,
-      List<StoredQuery> queries,
+      @Nullable List<StoredQuery> queries,
       Iterable<JsonNode> sources,
       long millis) {
     Map<String, String> orders = new TreeMap<>();
@@ -152,10 +152,17 @@ final class SettingsReader {
             !hasAll ? List.of() : moved ? listedQueries() : knownQueries,
             hasAll ? client.json(client.request("/sources")) : List.of(),
             millis);
-    return new Snapshot(era, version, millis, era + "-" + version, gatewaysIn(listing), PrimaryVersion.NONE, settings);
+    return new Snapshot(
+        era,
+        version,
+        millis,
+        era + "-" + version,
+        gatewaysIn(listing),
+        PrimaryVersion.NONE,
+        settings);
   }
 
-  private List<StoredQuery> listedQueries() throws IOException {
+  private @Nullable List<StoredQuery> listedQueries() throws IOException {
     try {
       return StoredQuery.allOf(client);
     } catch (HindsightException | IOException failure) {

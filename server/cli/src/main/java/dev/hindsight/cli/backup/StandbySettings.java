@@ -1,12 +1,12 @@
 package dev.hindsight.cli.backup;
 
-import org.apache.commons.io.function.IOBiConsumer;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.cli.client.StoredQuery;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.commons.io.function.IOBiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,14 +94,17 @@ final class StandbySettings {
 
   private static void giveQueries(
       SettingsClient client, SavedSettings wanted, SavedSettings present) throws IOException {
+    if (wanted.queries() == null) {
+      return;
+    }
     Set<String> names =
         wanted.queries().stream().map(StoredQuery::name).collect(Collectors.toSet());
-    for (StoredQuery query : present.queries()) {
+    for (StoredQuery query : present.knownQueries()) {
       if (!names.contains(query.name())) {
         client.remove(query);
       }
     }
-    Set<StoredQuery> held = Set.copyOf(present.queries());
+    Set<StoredQuery> held = Set.copyOf(present.knownQueries());
     for (StoredQuery query : wanted.queries()) {
       if (!held.contains(query)) {
         client.put(query);

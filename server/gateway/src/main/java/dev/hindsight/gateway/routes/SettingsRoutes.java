@@ -1,6 +1,5 @@
 package dev.hindsight.gateway.routes;
 
-import dev.hindsight.gateway.write.RestoredState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -15,6 +14,7 @@ import dev.hindsight.gateway.http.Json;
 import dev.hindsight.gateway.named.Definitions;
 import dev.hindsight.gateway.sources.LastRefreshes;
 import dev.hindsight.gateway.sources.Source;
+import dev.hindsight.gateway.write.RestoredState;
 import dev.hindsight.wire.Fiber;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import java.security.MessageDigest;

@@ -1,9 +1,9 @@
 package dev.hindsight.gateway.write;
 
-import dev.hindsight.catalog.PrimaryVersion;
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Confinement;
+import dev.hindsight.catalog.PrimaryVersion;
 import dev.hindsight.catalog.SchemaGraphs;
 import dev.hindsight.catalog.Standby;
 import dev.hindsight.catalog.Store;

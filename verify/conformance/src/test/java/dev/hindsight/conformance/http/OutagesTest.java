@@ -1,8 +1,6 @@
 package dev.hindsight.conformance.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.hindsight.gateway.sources.SourceOrder;
-import dev.hindsight.gateway.sources.Source;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -11,6 +9,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.hindsight.catalog.Outages;
 import dev.hindsight.catalog.WriteId;
 import dev.hindsight.core.Folders;
+import dev.hindsight.gateway.sources.Source;
+import dev.hindsight.gateway.sources.SourceOrder;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import java.io.IOException;

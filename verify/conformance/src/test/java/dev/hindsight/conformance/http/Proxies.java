@@ -25,7 +25,8 @@ final class Proxies {
           StandbyGate.FROM.toString());
   private static final String NEW_REQUESTS =
       "/claim/.*|/keys/expired.*|/keys\\?store=[^&]*&store=.*";
-  private static final String SETTINGS_REQUESTS = "/settings|/claim/(query|source|refresh|copy|version)";
+  private static final String SETTINGS_REQUESTS =
+      "/settings|/claim/(query|source|refresh|copy|version)";
   private static final String NEW_FIELDS =
       "\"level\":\\d+,|\"(graphBases|schema)\":\\[[^]]*],|\"noCopy\":\\w+,";
 
@@ -49,11 +50,13 @@ final class Proxies {
   }
 
   /** Stands in for release 0.6.0, which has settings only in the documents that users read. */
-  static MockServer withoutSettingsRequests(Client gateway) throws IOException {
+  static MockServer withoutSettingsRequests(Client gateway, String... failingPaths)
+      throws IOException {
     byte[] problem = "{\"code\": \"NOT_FOUND\"}".getBytes(ISO_8859_1);
     return MockServer.start(
         exchange -> {
-          if (exchange.getRequestURI().getPath().matches(SETTINGS_REQUESTS)) {
+          String path = exchange.getRequestURI().getPath();
+          if (path.matches(SETTINGS_REQUESTS) || List.of(failingPaths).contains(path)) {
             try (exchange) {
               exchange.getRequestBody().readAllBytes();
               exchange.sendResponseHeaders(404, problem.length);

@@ -1,7 +1,5 @@
 package dev.hindsight.conformance.http;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.CopyOnWriteArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,11 +13,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The settings of a backup or a standby are never older than its data, and never stop that. */
 class TravellingSettingsTest extends WithTravellingSettings {
@@ -167,6 +167,56 @@ class TravellingSettingsTest extends WithTravellingSettings {
     assertEquals(List.of("true", "false"), other.get("/stores").json().findValuesAsText("noCopy"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEarlierVersionIsRestoredWithItsNoCopy(boolean dropped) {
+    setNoCopy(first, "b");
+    long version = version(write(primary, 1));
+    save();
+    if (dropped) {
+      dropStoreB(first);
+    } else {
+      primary.update("CLEAR ALL").ok();
+      setNoCopy(first);
+    }
+    save();
+
+    assertEquals(0, run(other, "restore", saved, "--to", version));
+    assertEquals(List.of("false", "true"), other.get("/stores").json().findValuesAsText("noCopy"));
+  }
+
+  @Test
+  void aStandbyPassesThroughItWithThatNoCopyToo() throws Exception {
+    setNoCopy(first, "b");
+    write(primary, 1).ok();
+    save();
+    primary.update("CLEAR ALL").ok();
+    setNoCopy(first);
+    save();
+    try (BreakingProxy dying =
+        new BreakingProxy(other, request -> request.startsWith("POST /load"), false)) {
+      FutureTask<Integer> follower = follow(dying.client(), "restore");
+      dying.broken.join();
+      follower.cancel(true);
+    }
+    assertEquals(List.of("false", "true"), other.get("/stores").json().findValuesAsText("noCopy"));
+
+    assertEquals(0, promoteAlone());
+    assertSame();
+  }
+
+  @Test
+  void aPrimaryThatCannotListItsQueriesRemovesNoneOfItsStandbys() throws Exception {
+    NamedQueriesTest.put(primary, "all", ANY).ok();
+    attach();
+    write(primary, 1).ok();
+    try (MockServer earlier = Proxies.withoutSettingsRequests(primary, "/api")) {
+      assertEquals(0, run(other, "promote", "--primary", earlier.address()));
+    }
+
+    assertEquals(ANY, other.get("/api/all/text").body());
+  }
+
   @Test
   void aRecreatedStoreGetsItsSourceAgain() throws Exception {
     setSource("b", "all.ttl");
@@ -302,10 +352,10 @@ class TravellingSettingsTest extends WithTravellingSettings {
   void aBackupOfTheLastReleaseGivesThemAll() throws IOException {
     PathUtils.copyDirectory(RELEASED, saved);
     follow(other, "restore");
-    SmallCluster.await(() -> other.get("/standby").json().has("through") && export(other).size() == 3);
+    SmallCluster.await(
+        () -> other.get("/standby").json().has("through") && export(other).size() == 3);
 
-    assertEquals(
-        List.of("true", "false"), other.get("/stores").json().findValuesAsText("noCopy"));
+    assertEquals(List.of("true", "false"), other.get("/stores").json().findValuesAsText("noCopy"));
     assertEquals("[\"urn:store:a\"]", settingsOf(other).get("schema"));
     assertEquals("2d", other.get("/sources/b").json().at("/source/maxAge").asText());
     assertEquals("ASK {}", other.get("/api/q2/text").body());
