@@ -30,8 +30,8 @@ final class RelayedRounds {
   /** A first catalog of very many names takes seconds to send. */
   private static final int FIRST_CATALOG_ATTEMPTS = 32;
 
-  /** How often it first does so because a member's feed is ahead of the relay. */
-  private static final int OVERTAKEN_ATTEMPTS = 3;
+  /** How often a relay is asked in a row while a member's commits overtake its answers. */
+  private static final int OVERTAKEN_QUESTIONS = 8;
 
   private static final long REST_MILLIS = 20;
 
@@ -69,7 +69,7 @@ final class RelayedRounds {
             relays,
             home,
             new RelayedRequest.Patience(firstNanos + slackNanos, slackNanos, false),
-            relay -> ask(new Parent(relay, true), home, attempts > ATTEMPTS - OVERTAKEN_ATTEMPTS),
+            relay -> ask(new Parent(relay, true), home, OVERTAKEN_QUESTIONS),
             () ->
                 direct
                     .get()
@@ -93,8 +93,7 @@ final class RelayedRounds {
             });
   }
 
-  private CompletableFuture<Rest> ask(
-      Parent relay, ScheduledExecutorService home, boolean isEarly) {
+  private CompletableFuture<Rest> ask(Parent relay, ScheduledExecutorService home, int questions) {
     RoundQuestion question = follower.question(true, CommitBatch.NONE);
     long confirmedBefore = follower.confirmed();
     return relays
@@ -106,27 +105,24 @@ final class RelayedRounds {
                 follower.parentIsBehind();
               }
             })
-        .thenApply(
+        .thenCompose(
             reply -> {
               Answer answer = follower.answer(relay, question, reply);
-              if (isEarly && answer.known() >= confirmedBefore && isOvertakenByMember()) {
-                // That member may be the only one in reach, so that only the relay can serve.
+              boolean isOvertaken = followed.version() > follower.confirmed();
+              if (isOvertaken && answer.known() >= confirmedBefore && questions > 1) {
+                // That is no fault of the relay's, and that member may be the only one in reach.
                 follower.adopt(relay);
-                return () -> CompletableFuture.completedFuture(Optional.empty());
+                return ask(relay, home, questions - 1);
               }
-              if (answer.known() < confirmedBefore || isOvertakenByMember()) {
+              if (answer.known() < confirmedBefore || isOvertaken) {
                 // The ledger has lost commits, or a member told of a version that a later round
                 // might miss.
                 throw new HindsightException(
                     ErrorCode.NOT_READY,
                     relay.node() + " is at version " + answer.known() + ", behind this node");
               }
-              return () -> catchUp(relay, answer, home);
+              return CompletableFuture.<Rest>completedFuture(() -> catchUp(relay, answer, home));
             });
-  }
-
-  private boolean isOvertakenByMember() {
-    return followed.version() > follower.confirmed();
   }
 
   private CompletableFuture<Optional<ReadRound.Result>> catchUp(
@@ -142,12 +138,13 @@ final class RelayedRounds {
     Catalog catalog = followed.catalog();
     if (catalog == null
         || catalog.version() < answer.known()
-        || catalog.version() > follower.confirmed()
         || !answer.sender().agreesWith(catalog)) {
       relays.suspect(relay.node());
       return Optional.empty();
     }
     follower.adopt(relay);
-    return Optional.of(new ReadRound.Result(catalog, answer.terms(), true));
+    return catalog.version() > follower.confirmed()
+        ? Optional.empty()
+        : Optional.of(new ReadRound.Result(catalog, answer.terms(), true));
   }
 }

@@ -10,6 +10,7 @@ import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -73,17 +74,23 @@ class CutOffLeadersTest {
   @Test
   void theSecondPlannerPlacesCopiesWhileTheFirstIsCutOff(@TempDir Path folder) throws Exception {
     List<String> planners = List.of("p0", "p1");
-    cutOff = "p0";
     try (SmallCluster cluster = new SmallCluster(folder)) {
       Client gateway = cluster.gateways(List.of("g0"), null, 120_000).getFirst();
       load(gateway);
       Network first = cluster.networks.start("p0");
       Network second = cluster.networks.start("p1");
       Duration round = Duration.ofMillis(100);
-      try (LedgerClient lost = RemoteLedger.connect(cuttable(first), LEDGER);
-          LedgerClient found = RemoteLedger.connect(second, LEDGER);
+      LedgerClient lost =
+          (LedgerClient)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {LedgerClient.class},
+                  (_, _, _) ->
+                      CompletableFuture.failedFuture(
+                          new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "cut")));
+      try (LedgerClient found = RemoteLedger.connect(second, LEDGER);
           var _ = new PlacementLoop(first, lost, planners, () -> Map.of("g0", ""), round);
-          var _ = new PlacementLoop(second, found, planners, () -> Map.of("g0", ""), round)) {
+          var _ = new PlacementLoop(second, found, planners, () -> Map.of("g0", ""), round.multipliedBy(3))) {
         gateway.awaitCopy(QUERY);
       }
     }
