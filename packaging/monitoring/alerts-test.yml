@@ -32,6 +32,12 @@ tests:
       - { series: 'hindsight_request_seconds_count{job="hindsight", instance="left", route="sparql"}', values: 0+1000x30 }
       - { series: 'hindsight_request_failures_total{job="hindsight", instance="left", route="sparql", code="DEADLINE"}', values: 1+5x30 }
       - { series: 'hindsight_request_failures_total{job="hindsight", instance="left", route="sparql", code="CANCELLED"}', values: 1+500x30 }
+      - { series: 'hindsight_request_seconds_count{job="hindsight", instance="named", route="api"}', values: 0+1000x30 }
+      - { series: 'hindsight_request_failures_total{job="hindsight", instance="named", route="api", code="SERVICE_FAILED"}', values: 1+500x30 }
+      - { series: 'hindsight_request_seconds_bucket{job="hindsight", instance="named", route="api", le="1"}', values: 0x30 }
+      - { series: 'hindsight_request_seconds_bucket{job="hindsight", instance="named", route="api", le="2"}', values: 0+1000x30 }
+      - { series: 'hindsight_request_seconds_bucket{job="hindsight", instance="named", route="api", le="+Inf"}', values: 0+1000x30 }
+      - { series: 'hindsight_request_failures_total{job="hindsight", instance="named", route="api", code="OVERLOADED"}', values: 1+15x30 }
       - { series: 'hindsight_version{job="hindsight", instance="back"}', values: 900 stale _x20 5+1x7 }
       - { series: 'hindsight_version{job="hindsight", instance="on"}', values: 900 stale _x20 900+1x7 }
     promql_expr_test:
@@ -40,6 +46,8 @@ tests:
         exp_samples:
           - { labels: '{alertname="HindsightRequestsTimeOut", instance="late"}', value: 1 }
           - { labels: '{alertname="HindsightRequestsFail", instance="left"}', value: 1 }
+          - { labels: '{alertname="HindsightRequestsFail", instance="named"}', value: 1 }
+          - { labels: '{alertname="HindsightQueriesSlow", instance="named"}', value: 1 }
           - { labels: '{alertname="HindsightVersionWentBack", instance="back"}', value: 1 }
   - interval: 1m
     input_series:

@@ -104,7 +104,7 @@ groups:
       - alert: HindsightOverloaded
         expr: >-
           sum by (job) (rate(hindsight_request_failures_total{code="OVERLOADED"}[5m]))
-          > 0.01 * sum by (job) (rate(hindsight_request_seconds_count{route=~"sparql|update"}[5m]))
+          > 0.01 * sum by (job) (rate(hindsight_request_seconds_count{route=~"sparql|api|update"}[5m]))
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -121,7 +121,7 @@ groups:
       # A client with a timeout of its own hangs up.
       - alert: HindsightRequestsFail
         expr: >-
-          sum by (job, instance, route, code) (rate(hindsight_request_failures_total{route=~"sparql|update|data|load",
+          sum by (job, instance, route, code) (rate(hindsight_request_failures_total{route=~"sparql|api|update|data|load",
           code=~"CANCELLED|SERVICE_FAILED|NOT_READY|VERSION_GONE|.*_UNREACHABLE|WRITE_.*"}[5m]))
           > ignoring (code) group_left 0.1 * sum by (job, instance, route) (rate(hindsight_request_seconds_count[5m]))
         for: 10m
@@ -148,7 +148,7 @@ groups:
       - alert: HindsightQueriesSlow
         expr: >-
           histogram_quantile(0.99,
-          sum by (job, instance, le) (rate(hindsight_request_seconds_bucket{route="sparql"}[5m]))) > 1
+          sum by (job, instance, le) (rate(hindsight_request_seconds_bucket{route=~"sparql|api"}[5m]))) > 1
         for: 10m
         labels: { severity: warning }
         annotations:

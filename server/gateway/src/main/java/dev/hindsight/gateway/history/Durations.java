@@ -46,9 +46,13 @@ final class Durations {
     return Math.scalb(1 + (double) (bucket % PER_DOUBLING) / PER_DOUBLING, bucket / PER_DOUBLING);
   }
 
+  long count() {
+    return IntStream.of(counts).asLongStream().sum();
+  }
+
   /** The microseconds below which this share of the values lie; 0 if there are none. */
   double quantile(double share) {
-    double left = share * IntStream.of(counts).asLongStream().sum();
+    double left = share * count();
     for (int at = 0; at < counts.length; left -= counts[at++]) {
       if (counts[at] > 0 && left <= counts[at]) {
         return lowest(first + at)

@@ -10,11 +10,11 @@ import dev.hindsight.query.plan.Pattern;
 import dev.hindsight.sparql.ParsedQuery;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest loads that this gateway has heard of. A write counts as one if it is a bulk load, or
@@ -81,16 +81,19 @@ final class Loads implements CommitListener {
   }
 
   /**
-   * Of the loads with numbers in a range, the largest that wrote what a query reads.
+   * The loads with numbers in a range that wrote what a query reads, oldest first.
    *
+   * @param query null if it may read anything
    * @param stores the mask of those that the caller may read. Nothing is told of the others
    */
-  Optional<Met> largest(long after, long through, ParsedQuery query, long stores) {
+  List<Met> between(long after, long through, @Nullable ParsedQuery query, long stores) {
     Set<Long> read =
-        Pattern.allOf(query.shape()).stream()
-            .map(each -> each.region(query.parameters()).predicate())
-            .collect(Collectors.toSet());
-    boolean readsAny = read.contains(Region.ANY) || query.form() == ParsedQuery.Form.DESCRIBE;
+        query == null || query.form() == ParsedQuery.Form.DESCRIBE
+            ? Set.of(Region.ANY)
+            : Pattern.allOf(query.shape()).stream()
+                .map(each -> each.region(query.parameters()).predicate())
+                .collect(Collectors.toSet());
+    boolean readsAny = read.contains(Region.ANY);
     Predicate<Part> matters =
         part ->
             (stores >>> part.store & 1) != 0
@@ -102,7 +105,7 @@ final class Loads implements CommitListener {
                     && load.number <= through
                     && load.parts.stream().anyMatch(matters))
         .map(load -> met(load, load.parts.stream().filter(matters).toList()))
-        .max(Comparator.comparingLong(met -> Math.abs(met.triples)));
+        .toList();
   }
 
   private static Met met(Load load, List<Part> parts) {

@@ -32,7 +32,7 @@ final class Period {
   Durations cpu = new Durations();
   List<Cause> causes = List.of();
 
-  /** Those that were answered. Only they count in the other figures. */
+  /** Those that were answered. Only they count in the other figures, but for the durations. */
   long calls;
 
   long failures;
@@ -62,6 +62,11 @@ final class Period {
     rows += other.rows;
     cpuMicros += other.cpuMicros;
     hidesCpu |= other.hidesCpu;
+  }
+
+  /** The calls that have a duration: those that were answered, and those that were cut short. */
+  long timed() {
+    return latency.count();
   }
 
   Period withoutCpu() {

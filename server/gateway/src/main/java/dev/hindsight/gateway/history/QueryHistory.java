@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,11 @@ public final class QueryHistory implements MemoryAccount.Cache, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueryHistory.class);
   private static final SealedFile FILE = new SealedFile("query history", 1);
   private static final long MOST_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32);
+  private static final long TRIMMED_BYTES = MOST_BYTES / 4 * 3;
   private static final int SERIES_BYTES = 600;
+
+  /** Enough to tell the latest calls from those before them. */
+  private static final int LEAST_PERIODS = 3;
 
   /** The caller is named by its identity. */
   private record Key(String name, String caller) {}
@@ -71,10 +76,11 @@ public final class QueryHistory implements MemoryAccount.Cache, AutoCloseable {
     }
   }
 
-  public void failed(String name, Call call) {
+  public void failed(String name, Call call, HindsightException failure) {
     Series series = seriesOf(name, call);
     if (series != null) {
-      series.failed(Time.epochMillis());
+      series.failed(
+          call, Objects.requireNonNullElse(call.exchange().failure(), failure.code()), loads);
     }
   }
 
@@ -89,7 +95,7 @@ public final class QueryHistory implements MemoryAccount.Cache, AutoCloseable {
       return series;
     }
     bytes.addAndGet(SERIES_BYTES + Period.BYTES);
-    return all.computeIfAbsent(key, _ -> new Series(loads.count()));
+    return all.computeIfAbsent(key, _ -> new Series());
   }
 
   /**
@@ -142,13 +148,32 @@ public final class QueryHistory implements MemoryAccount.Cache, AutoCloseable {
   @Override
   public void shed(long excess) {}
 
+  /** The most periods that each series may have, for all to fit in some room. */
+  static int mostPeriods(int[] sizes, long roomBytes) {
+    int most = IntStream.of(sizes).max().orElse(0);
+    for (; most > LEAST_PERIODS; most--) {
+      int cap = most;
+      if (IntStream.of(sizes).mapToLong(size -> bytesOf(Math.min(size, cap))).sum() <= roomBytes) {
+        break;
+      }
+    }
+    return most;
+  }
+
+  private static long bytesOf(int periods) {
+    return SERIES_BYTES + (long) Period.BYTES * periods;
+  }
+
   /**
-   * While there is too much, the caller that has most loses the series that it called longest ago.
+   * While there is too much, the longest series have their oldest periods merged. Only after that
+   * does the caller that has most lose the series that it called longest ago.
    */
   private void trim() {
     long now = Time.epochMillis();
     all.values().forEach(series -> series.fold(now));
     all.values().removeIf(series -> series.size() == 0);
+    int most = mostPeriods(all.values().stream().mapToInt(Series::size).toArray(), TRIMMED_BYTES);
+    all.values().forEach(series -> series.coarsen(Math.max(most, LEAST_PERIODS)));
     record Ranked(Key key, long bytes, long newerOfCaller) {}
     Map<String, Long> byCaller = new HashMap<>();
     List<Ranked> ranked = new ArrayList<>();
@@ -158,7 +183,7 @@ public final class QueryHistory implements MemoryAccount.Cache, AutoCloseable {
         .map(Map.Entry::getKey)
         .forEachOrdered(
             each -> {
-              long own = SERIES_BYTES + (long) Period.BYTES * each.getValue().size();
+              long own = bytesOf(each.getValue().size());
               ranked.add(
                   new Ranked(
                       each.getKey(), own, byCaller.merge(each.getKey().caller, own, Long::sum)));
@@ -166,7 +191,7 @@ public final class QueryHistory implements MemoryAccount.Cache, AutoCloseable {
     ranked.sort(Comparator.comparingLong(Ranked::newerOfCaller));
     long kept = 0;
     for (Ranked each : ranked) {
-      if (kept + each.bytes > MOST_BYTES / 4 * 3) {
+      if (kept + each.bytes > TRIMMED_BYTES) {
         all.remove(each.key);
       } else {
         kept += each.bytes;

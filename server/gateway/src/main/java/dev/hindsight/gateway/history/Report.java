@@ -36,9 +36,20 @@ public final class Report {
   /** For each name, ready for JSON. Those that have slowed come first. */
   public List<Map<String, Object>> describe(long now, boolean withPeriods) {
     return byName.entrySet().stream()
-        .map(each -> describe(each.getKey(), Period.fold(each.getValue(), now), now, withPeriods))
+        .map(
+            each -> describe(each.getKey(), sinceFirstCall(each.getValue(), now), now, withPeriods))
         .sorted(Comparator.comparing(entry -> !entry.containsKey("slowed")))
         .toList();
+  }
+
+  /** What came before a name's first call has changed nothing. */
+  private static List<Period> sinceFirstCall(List<Period> parts, long now) {
+    List<Period> periods =
+        Period.fold(parts, now).stream().dropWhile(it -> it.calls + it.failures == 0).toList();
+    if (!periods.isEmpty()) {
+      periods.getFirst().causes = List.of();
+    }
+    return periods;
   }
 
   private static Map<String, Object> describe(

@@ -1,7 +1,10 @@
 package dev.hindsight.gateway.history;
 
+import static java.util.Comparator.comparingLong;
+
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Time;
 import dev.hindsight.gateway.call.Call;
 import dev.hindsight.gateway.results.Answer;
@@ -10,10 +13,13 @@ import dev.hindsight.query.Served;
 import dev.hindsight.sparql.ParsedQuery;
 import dev.hindsight.wire.Fiber;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One caller's calls of one name at this gateway. For any thread. */
 final class Series {
@@ -26,6 +32,9 @@ final class Series {
   /** A series is folded when it has grown by this many periods. */
   private static final int FOLD_AFTER = 32;
 
+  private static final Set<ErrorCode> CUT_SHORT =
+      Set.of(ErrorCode.DEADLINE, ErrorCode.CANCELLED, ErrorCode.MEMORY_LIMIT);
+
   private List<Period> periods = new ArrayList<>();
   private int foldAt = FOLD_AFTER;
   private String definition = "";
@@ -33,12 +42,45 @@ final class Series {
   private long calls;
   private long loadsMet;
 
-  Series(long loadsMet) {
-    this.loadsMet = loadsMet;
+  /**
+   * Notes a call that has failed, from its own fiber. One that was cut short took at least so long,
+   * and the worst slowdowns show in no other way.
+   */
+  synchronized void failed(Call call, ErrorCode code, Loads loads) {
+    boolean wasCutShort = CUT_SHORT.contains(code);
+    if (wasCutShort) {
+      noteLoads(call, null, loads);
+    }
+    Period period = periodAt(Time.epochMillis());
+    period.failures++;
+    if (wasCutShort) {
+      period.cpu.add(Fiber.computingNanos() / 1000);
+      period.latency.add(call.ageNanos() / 1000);
+    }
   }
 
-  synchronized void failed(long now) {
-    periodAt(now).failures++;
+  /**
+   * Notes the largest load since the last call. With no call so far it notes the latest, since the
+   * calls from before that may be another caller's, or at another gateway.
+   */
+  private void noteLoads(Call call, @Nullable ParsedQuery query, Loads loads) {
+    long count = loads.count();
+    if (count == loadsMet) {
+      return;
+    }
+    // Rules may have a query read any predicate, and any load may bring new rules.
+    ParsedQuery reads = call.queries().entailment().isNone() ? query : null;
+    List<Loads.Met> met = loads.between(loadsMet, count, reads, call.visibleStores());
+    loadsMet = count;
+    if (met.isEmpty()) {
+      return;
+    }
+    if (periods.isEmpty()) {
+      open(met.getLast().millis()).causes = List.of(met.getLast().cause());
+    } else {
+      Loads.Met largest = Collections.max(met, comparingLong(each -> Math.abs(each.triples())));
+      begin(largest.millis(), largest.cause());
+    }
   }
 
   /** Notes a call that has been answered, from its own fiber. */
@@ -47,14 +89,7 @@ final class Series {
     long micros = call.ageNanos() / 1000;
     long now = Time.epochMillis();
     synchronized (this) {
-      long loadCount = loads.count();
-      ParsedQuery query = answer.query();
-      if (loadCount != loadsMet && query != null) {
-        loads
-            .largest(loadsMet, loadCount, query, call.visibleStores())
-            .ifPresent(met -> begin(met.millis(), met.cause()));
-        loadsMet = loadCount;
-      }
+      noteLoads(call, answer.query(), loads);
       if (!definitionId.equals(definition) && !definitionId.isEmpty()) {
         if (!definition.isEmpty()) {
           begin(now, new Cause(Cause.Kind.DEFINITION, definitionId, "a new text"));
@@ -120,6 +155,16 @@ final class Series {
     foldAt = periods.size() + FOLD_AFTER;
   }
 
+  /** Makes one period of its oldest, so that it has at most so many. */
+  synchronized void coarsen(int most) {
+    if (periods.size() > most) {
+      List<Period> oldest = periods.subList(0, periods.size() - most + 1);
+      Period sum = Period.sum(oldest);
+      oldest.clear();
+      periods.addFirst(sum);
+    }
+  }
+
   /** Copies of its periods. */
   synchronized List<Period> periods(long now) {
     return Period.fold(periods, now);
@@ -141,7 +186,7 @@ final class Series {
   }
 
   static Series decode(Decoder in) {
-    Series series = new Series(0);
+    Series series = new Series();
     series.definition = in.string();
     in.list(Decoder::string).forEach(plan -> series.lastCallByPlan.put(plan, new long[1]));
     series.periods = new ArrayList<>(in.list(Period::decode));

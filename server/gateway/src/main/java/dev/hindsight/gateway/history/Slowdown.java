@@ -41,7 +41,7 @@ record Slowdown(Period since, Period before, Period after) {
       from[at] =
           Period.sum(
               at == size - 1 ? List.of(periods.get(at)) : List.of(periods.get(at), from[at + 1]));
-      latest = latest.calls < LEAST_CALLS ? from[at] : latest;
+      latest = latest.timed() < LEAST_CALLS ? from[at] : latest;
     }
     Slowdown best = null;
     for (int at = 1; at < size; at++) {
@@ -61,13 +61,13 @@ record Slowdown(Period since, Period before, Period after) {
         first > 0
             && (calls < LEAST_CALLS
                 || periods.get(end).start - periods.get(first - 1).start <= Period.DAY); ) {
-      calls += periods.get(--first).calls;
+      calls += periods.get(--first).timed();
     }
     return Period.sum(periods.subList(first, end));
   }
 
   private boolean holds(Period latest, long lastMillis) {
-    return Math.min(before.calls, after.calls) >= LEAST_CALLS
+    return Math.min(before.timed(), after.timed()) >= LEAST_CALLS
         && isSlower(after)
         && isSlower(latest)
         && (isBlamedOnInput() || lastMillis - since.start >= LASTING_MILLIS);
@@ -94,11 +94,11 @@ record Slowdown(Period since, Period before, Period after) {
             : since.causes.isEmpty() ? 1 : BONUS_FOR_CAUSE;
     return bonus
         * shift
-        * Math.sqrt((double) before.calls * after.calls / (before.calls + after.calls));
+        * Math.sqrt((double) before.timed() * after.timed() / (before.timed() + after.timed()));
   }
 
   private static double typical(Period period) {
-    return (period.latency.sumOfLogarithms() + period.cpu.sumOfLogarithms()) / period.calls;
+    return (period.latency.sumOfLogarithms() + period.cpu.sumOfLogarithms()) / period.timed();
   }
 
   Map<String, Object> describe() {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The OpenAPI 3.0 document of the named queries. Extensions give each one's text and owner. */
@@ -97,7 +98,7 @@ public final class OpenApi {
             "type",
             parameter.type.jsonType,
             "format",
-            parameter.type.jsonFormat,
+            formatOf(parameter),
             "enum",
             values(parameter.type, declared.choices()),
             "minimum",
@@ -131,6 +132,16 @@ public final class OpenApi {
                 "default",
                 defaults)
             : one);
+  }
+
+  /** Tools refuse the whole document if one default or choice lacks its format. */
+  private static @Nullable String formatOf(Parameter parameter) {
+    return Stream.of(parameter.declared.defaults(), parameter.declared.choices())
+            .filter(Objects::nonNull)
+            .flatMap(List::stream)
+            .allMatch(text -> text != null && parameter.type.hasJsonFormat(text))
+        ? parameter.type.jsonFormat
+        : null;
   }
 
   private static @Nullable List<Object> values(

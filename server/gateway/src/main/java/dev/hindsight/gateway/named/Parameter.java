@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -159,13 +160,18 @@ final class Parameter {
 
   private Term chosen(String value) {
     Term term = term(value);
-    if (choices != null && !choices.contains(term)) {
-      throw wrong("must be one of " + declared.choices());
+    if (choices == null || choices.contains(term)) {
+      return term;
     }
-    return term;
+    Object meant = type.valueOf(term);
+    return choices.stream()
+        .filter(choice -> type.valueOf(choice).equals(meant))
+        .min(Comparator.naturalOrder())
+        .orElseThrow(() -> wrong("must be one of " + declared.choices()));
   }
 
-  private Term term(String value) {
+  private Term term(String given) {
+    String value = type.inXsd(given);
     String base = declared.base();
     Term term =
         type.term(base == null || value.isEmpty() || value.startsWith(base) ? value : base + value);

@@ -6,7 +6,9 @@ import dev.hindsight.core.Slice;
 import dev.hindsight.core.Term;
 import dev.hindsight.core.TermKind;
 import dev.hindsight.rdf.TermRules;
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.apache.jena.datatypes.xsd.XSDDatatype;
@@ -43,6 +45,13 @@ enum ValueType {
       Pattern.compile("[+-]?(\\d{1,100}(\\.\\d{0,100})?|\\.\\d{1,100})");
   private static final Pattern NUMBER = Pattern.compile(EXACT.pattern() + "([eE][+-]?\\d{1,3})?");
 
+  private static final Pattern BASIC_OFFSET = Pattern.compile("(:[\\d.]+[+-]\\d\\d)(\\d\\d)$");
+  private static final Pattern RFC_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
+  private static final Pattern RFC_TIME =
+      Pattern.compile(
+          RFC_DATE.pattern()
+              + "T([01]\\d|2[0-3]):[0-5]\\d:[0-5]\\d(\\.\\d{1,9})?(Z|[+-]\\d\\d:\\d\\d)");
+
   final String jsonType;
   final @Nullable String jsonFormat;
   final String expected;
@@ -57,6 +66,33 @@ enum ValueType {
 
   boolean isNumeric() {
     return this == INTEGER || this == DECIMAL || this == DOUBLE;
+  }
+
+  /** Respells what a client that goes by the OpenAPI document may send, and XSD does not allow. */
+  String inXsd(String text) {
+    if (this == DECIMAL && NUMBER.matcher(text).matches() && !EXACT.matcher(text).matches()) {
+      return new BigDecimal(text).toPlainString();
+    }
+    return this == DATE_TIME ? BASIC_OFFSET.matcher(text).replaceFirst("$1:$2") : text;
+  }
+
+  /** Equal for all spellings of a valid value. */
+  Object valueOf(Term term) {
+    if (isNumeric()) {
+      return new BigDecimal(term.text()).stripTrailingZeros();
+    }
+    return this == DATE_TIME && hasJsonFormat(term.text())
+        ? OffsetDateTime.parse(term.text()).toInstant()
+        : term;
+  }
+
+  /** Whether a valid value is also one by RFC 3339, which has its own rules for time zones. */
+  boolean hasJsonFormat(String text) {
+    return switch (this) {
+      case DATE -> RFC_DATE.matcher(text).matches();
+      case DATE_TIME -> RFC_TIME.matcher(text).matches();
+      default -> true;
+    };
   }
 
   /** Null if the text is not of this type. */

@@ -195,7 +195,7 @@ final class ApiRoutes {
         return answer;
       } catch (HindsightException failure) {
         if (used != null) {
-          sparql.history().failed(name, call);
+          sparql.history().failed(name, call, failure);
         }
         throw failure;
       }

@@ -208,7 +208,7 @@ record SparqlRoutes(
       return answer;
     } catch (HindsightException failure) {
       if (name != null) {
-        history.failed(name, call);
+        history.failed(name, call, failure);
       }
       throw failure;
     }

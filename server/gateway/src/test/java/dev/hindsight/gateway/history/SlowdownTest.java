@@ -4,7 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Encoder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -87,6 +90,23 @@ class SlowdownTest {
     assertTrue(kept.size() < 100);
     assertTrue(kept.stream().anyMatch(period -> period.causes.contains(LOAD)));
     assertFalse(kept.getLast().causes.isEmpty());
+  }
+
+  @Test
+  void aFullHistoryMergesOldPeriodsBeforeItForgetsAnyName() {
+    int[] sizes = new int[4000];
+    Arrays.fill(sizes, 15);
+    sizes[0] = 2;
+    assertEquals(15, QueryHistory.mostPeriods(sizes, 100 << 20));
+    assertEquals(9, QueryHistory.mostPeriods(sizes, 17 << 20));
+
+    minutes(15, 1000);
+    Encoder saved = new Encoder().string("").number(0);
+    Series series =
+        Series.decode(new Decoder(saved.list(periods, (out, it) -> it.encode(out)).toBytes()));
+    series.coarsen(9);
+    assertEquals(9, series.size());
+    assertEquals(15 * 50, Period.sum(series.periods(now)).calls);
   }
 
   @Test

@@ -39,6 +39,24 @@ class NamedQueryTest {
             Budget.UNLIMITED));
   }
 
+  /** Clients that are made from the OpenAPI document spell values in their own ways. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {type: double, enum: [5e-8, 0.05]}             | 5e-08                           | 5e-8
+          {type: decimal, enum: [0.50, 1.0]}             | 1                               | 1.0
+          {type: decimal}                                | 5e-05                           | 0.00005
+          {type: dateTime, enum: [2026-01-31T09:30:00Z]} | 2026-01-31T10:30:00.000000+0100 | 2026-01-31T09:30:00Z
+          {type: dateTime}                               | 2026-01-31T09:30:00+0000        | 2026-01-31T09:30:00+00:00
+          """)
+  void aValueMayBeSpeltAsAnyClientDoes(String declaration, String sent, String meant) {
+    String text = "#+ parameters:\n#+   x: " + declaration + "\nASK { ?s ?p $x }";
+    assertEquals(
+        List.of(call(text, "x", meant).parameters()), List.of(call(text, "x", sent).parameters()));
+  }
+
   /** It asks often enough for the parser's caches to answer too. */
   private static void assertMeans(String written, String text, String... namesAndValues) {
     ParsedQuery expected = Queries.parse(written, null);

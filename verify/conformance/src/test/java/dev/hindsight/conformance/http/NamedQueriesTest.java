@@ -220,6 +220,22 @@ class NamedQueriesTest {
         "{\"type\":\"integer\",\"default\":0}", operation.at("/parameters/1/schema").toString());
   }
 
+  /** Tools check a default against its format, and then make no client for any query. */
+  @Test
+  void aTimeIsGivenAFormatOnlyIfItsValuesHaveIt() {
+    String header =
+        """
+        #+ parameters:
+        #+   local: {type: dateTime, default: 2026-01-01T00:00:00}
+        #+   zoned: {type: dateTime, default: 2026-01-01T00:00:00Z}
+        #+   day: {type: date, enum: [2026-01-01Z]}
+        """;
+    put(one, "times", header + "ASK { ?s ?p $local, $zoned, $day }").ok();
+    JsonNode parameters = one.get("/api").ok().json().at("/paths/~1api~1times/get/parameters");
+    one.send("DELETE", "/api/times").ok();
+    assertEquals(List.of("date-time"), parameters.findValuesAsText("format"));
+  }
+
   private static JsonNode history(Client client, String name) {
     JsonNode report;
     do {
