@@ -185,8 +185,7 @@ public record RdfReader(
         String name = document.name() + "/" + entry.getName();
         Syntax syntax = Syntax.ofFile(entry.getName());
         if (syntax == null) {
-          if (UnreadFile.mayHoldStatements(
-              entry.getName(), peek(file, ForeignFormat.START_BYTES))) {
+          if (UnreadFile.mayHoldStatements(entry.getName(), file)) {
             omissions.dataFile(name);
           } else {
             omissions.file(name);

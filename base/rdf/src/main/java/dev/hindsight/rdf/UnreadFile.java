@@ -2,15 +2,24 @@ package dev.hindsight.rdf;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.hindsight.core.MemoryAccount;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import org.apache.commons.io.input.CloseShieldInputStream;
 
 /** Tells a part of an archive's data from a file that only goes with it, such as a licence. */
 final class UnreadFile {
-  /** Checksums and signatures are named after their files, and office documents are archives. */
+  /**
+   * Endings. Checksums and signatures are named after their files, queries and shapes begin like
+   * Turtle, and office documents are archives.
+   */
   private static final Pattern COMPANION =
       Pattern.compile(
-          "(?is).*\\.(md5|sha\\d*|(md5|sha\\d*)sums?|asc|sig|md|html?|svg|xsd|xslt?|pdf|png|log|rq|docx|xlsx|pptx|od[tsp])");
+          "md5|sha\\d*|(md5|sha\\d*)sums?|asc|sig|md|readme|graph|html?|svg|xsd|xslt?|pdf|png|log"
+              + "|rq|ru|sparql|shexc?|shaclc|csv|tsv|docx|xlsx|pptx|od[tsp]");
 
   /** A statement, a directive, RDF/XML or JSON-LD. */
   private static final Pattern RDF_START =
@@ -23,10 +32,20 @@ final class UnreadFile {
 
   private UnreadFile() {}
 
-  /** For a file whose name gives no syntax, and its first bytes. */
-  static boolean mayHoldStatements(String name, byte[] start) {
+  /** For a file whose name gives no syntax. It reads the file's start. */
+  static boolean mayHoldStatements(String name, InputStream file) throws IOException {
+    if (COMPANION.matcher(Syntax.extensionOf(name)).matches()) {
+      return false;
+    }
+    byte[] start;
+    try (MemoryAccount.Holding window = MemoryAccount.PROCESS.open();
+        InputStream unpacked = Compression.undone(CloseShieldInputStream.wrap(file), window)) {
+      start = unpacked.readNBytes(ForeignFormat.START_BYTES);
+    } catch (EOFException _) {
+      // It is the first part of a packed file.
+      return true;
+    }
     return start.length > 0
-        && !COMPANION.matcher(name).matches()
         && (Arrays.stream(name.substring(name.lastIndexOf('/') + 1).split("\\.", -1))
                 .skip(1)
                 .anyMatch(ending -> Syntax.named(ending) != null)

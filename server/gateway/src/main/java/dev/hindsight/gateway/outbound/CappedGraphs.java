@@ -16,7 +16,7 @@ import org.apache.commons.io.IOUtils;
  * no sign. Its graph store does, and so do {@code CONSTRUCT} and {@code DESCRIBE}.
  */
 public final class CappedGraphs {
-  /** How much of a body {@link #mayBeCut} looks at. */
+  /** How much of a body {@link #hasItsLayout} looks at. */
   public static final int START_BYTES = 16 << 10;
 
   /** A tenth of the limit that Virtuoso is installed with. */
@@ -31,10 +31,10 @@ public final class CappedGraphs {
   private CappedGraphs() {}
 
   /**
-   * Whether an answer is such a graph. A proxy may have changed the server's name and the path, so
-   * any one sign counts. A static file has a date or a tag.
+   * Whether an answer is such a graph. A proxy may have changed the server's name or the path, so
+   * either counts. A static file has a date.
    */
-  public static boolean mayBeCut(Fetcher.Fetched<?> answer, byte[] start) {
+  public static boolean isOne(Fetcher.Fetched<?> answer) {
     if (Stream.of(answer.asked(), answer.address())
         .anyMatch(address -> address.getPath().contains("/" + GRAPH_STORE))) {
       return true;
@@ -43,9 +43,31 @@ public final class CappedGraphs {
         answer.header("Server").startsWith("Virtuoso")
             || answer.headers().map().keySet().stream()
                 .anyMatch(name -> name.toLowerCase(Locale.ROOT).startsWith("x-sparql-"));
+    return named && answer.header("Last-Modified").isEmpty();
+  }
+
+  /** The last sign that a proxy leaves. Other programs write so too. */
+  public static boolean hasItsLayout(Fetcher.Fetched<?> answer, byte[] start) {
     String text = new String(start, 0, Math.min(start.length, START_BYTES), ISO_8859_1);
     return answer.header("Last-Modified").isEmpty()
-        && (named || (answer.header("ETag").isEmpty() && LAYOUT.matcher(text).find()));
+        && answer.header("ETag").isEmpty()
+        && LAYOUT.matcher(text).find();
+  }
+
+  /** Limits are round numbers, and Virtuoso gives one triple more. */
+  public static boolean isALikelyLimit(long triples) {
+    return triples > 100
+        && (triples % 100 == 1
+            || triples % 1000 == 0
+            || Long.bitCount(triples - 1) == 1
+            || Long.bitCount(triples) == 1);
+  }
+
+  /** Whether an answer of so many triples has to pass {@link #requireWhole}. */
+  public static boolean mayBeCut(Fetcher.Fetched<?> answer, byte[] start, long triples) {
+    return isOne(answer)
+        || (hasItsLayout(answer, start)
+            && (asksQuery(answer.address().toString()) || isALikelyLimit(triples)));
   }
 
   /**

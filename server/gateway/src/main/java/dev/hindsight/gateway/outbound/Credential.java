@@ -99,13 +99,23 @@ public final class Credential {
    * and Virtuoso ask for that by default, and the JDK's client has only Basic.
    */
   Optional<String> answer(List<String> challenges, String method, URI target) {
-    return challenges.stream()
-        .flatMap(header -> CHALLENGE.matcher(header).results().map(MatchResult::group))
-        .filter(challenge -> user != null && challenge.regionMatches(true, 0, "Digest ", 0, 7))
+    return ofScheme("Digest", challenges)
+        .filter(_ -> user != null)
         .flatMap(challenge -> Stream.ofNullable(AuthChallenge.parse(challenge)))
         .filter(challenge -> DIGESTS.matcher(algorithmOf(challenge)).matches())
         .findFirst()
         .map(challenge -> digest(challenge, method, target));
+  }
+
+  static boolean offersBasic(List<String> challenges) {
+    return ofScheme("Basic", challenges).findAny().isPresent();
+  }
+
+  private static Stream<String> ofScheme(String scheme, List<String> challenges) {
+    return challenges.stream()
+        .flatMap(header -> CHALLENGE.matcher(header).results().map(MatchResult::group))
+        .filter(
+            challenge -> challenge.regionMatches(true, 0, scheme + " ", 0, scheme.length() + 1));
   }
 
   private static String algorithmOf(AuthChallenge challenge) {

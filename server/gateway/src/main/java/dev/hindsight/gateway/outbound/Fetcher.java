@@ -13,6 +13,7 @@ import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.Collections;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
@@ -31,9 +32,10 @@ public final class Fetcher {
    * A successful response.
    *
    * @param asked the address that was asked for
+   * @param home where the document has moved to for good, or else the one that was asked for
    * @param address the one that finally gave it
    */
-  public record Fetched<T>(URI asked, URI address, HttpHeaders headers, T body) {
+  public record Fetched<T>(URI asked, URI home, URI address, HttpHeaders headers, T body) {
     public String mediaType() {
       return header("Content-Type").split(";", -1)[0].strip().toLowerCase(Locale.ROOT);
     }
@@ -63,7 +65,7 @@ public final class Fetcher {
 
   private final AllowedAddresses allowed;
 
-  /** The addresses that were last seen to ask for no digest. */
+  /** The addresses that were last seen to take Basic. */
   private final Set<URI> takeBasic =
       Collections.newSetFromMap(
           Caffeine.newBuilder()
@@ -120,6 +122,7 @@ public final class Fetcher {
       HttpResponse.BodyHandler<T> reader) {
     URI asked = allowed.check(address);
     Transport transport = new Transport(address, deadline);
+    URI home = asked;
     URI target = asked;
     String body = form;
     for (int redirects = 0; redirects <= MAX_REDIRECTS; redirects++) {
@@ -137,7 +140,7 @@ public final class Fetcher {
       HttpResponse<Body<T>> response = sendAs(own, request, transport, reading(reader));
       T wanted = response.body().wanted();
       if (wanted != null) {
-        return new Fetched<>(asked, target, response.headers(), wanted);
+        return new Fetched<>(asked, home, target, response.headers(), wanted);
       }
       URI next = redirectOf(address, response, form != null);
       if (own != null
@@ -147,6 +150,9 @@ public final class Fetcher {
                 address,
                 "its credential does not follow a redirect to another server, which may show a stranger less; set the source to the new address")
             .quoting(withoutQuery(next.toString()));
+      }
+      if (home.equals(target) && isMove(response, next)) {
+        home = next;
       }
       target = next;
       body = response.statusCode() == 303 ? null : body;
@@ -197,24 +203,48 @@ public final class Fetcher {
   }
 
   /**
+   * Whether a redirect leads to a lasting address. Any other may have a signature, a date or a
+   * mirror's name.
+   */
+  private static boolean isMove(HttpResponse<?> redirect, URI next) {
+    return !hasNewQuery(redirect, next)
+        && (MOVES.contains(redirect.statusCode())
+            || (AllowedAddresses.isSameServer(redirect.uri(), next)
+                && next.getRawPath().equals(redirect.uri().getRawPath() + "/")));
+  }
+
+  private static boolean hasNewQuery(HttpResponse<?> redirect, URI next) {
+    return next.getRawQuery() != null && !next.getRawQuery().equals(redirect.uri().getRawQuery());
+  }
+
+  /**
    * Whether a document has merely moved. Otherwise the credential has earned a link, such as a
    * signed one, that needs no credential.
    */
   private static boolean isForStrangersToo(
       HttpResponse<?> redirect, URI next, HttpRequest.Builder request, Transport transport) {
-    boolean signed =
-        next.getRawQuery() != null && !next.getRawQuery().equals(redirect.uri().getRawQuery());
-    return (MOVES.contains(redirect.statusCode()) || !signed)
-        && transport
-            .send(request.build(), _ -> new Excerpt())
-            .headers()
-            .firstValue("Location")
-            .equals(redirect.headers().firstValue("Location"));
+    boolean permanent = MOVES.contains(redirect.statusCode());
+    if (hasNewQuery(redirect, next)) {
+      return permanent && leadsAStrangerThere(redirect, request, transport);
+    }
+    return permanent
+        || next.getRawPath().equals(redirect.uri().getRawPath())
+        || leadsAStrangerThere(redirect, request, transport);
+  }
+
+  /** A server that is too busy to say may do so. */
+  private static boolean leadsAStrangerThere(
+      HttpResponse<?> redirect, HttpRequest.Builder request, Transport transport) {
+    HttpResponse<?> probe = transport.send(request.build(), _ -> new Excerpt());
+    return probe.statusCode() == 429
+        || probe.statusCode() >= 500
+        || probe.headers().firstValue("Location").equals(redirect.headers().firstValue("Location"));
   }
 
   /**
-   * A password is sent as Basic only to a server that asks a stranger for no digest. Virtuoso gives
-   * no challenge to a request that has Basic.
+   * A password is sent as Basic only to a server that asks a stranger for no digest, or that has
+   * refused the digest and offers Basic too. Virtuoso gives no challenge to a request that has
+   * Basic.
    */
   private <T> HttpResponse<T> sendAs(
       @Nullable Credential credential,
@@ -233,14 +263,19 @@ public final class Fetcher {
         return response;
       }
     }
-    HttpHeaders offer = transport.send(bare, _ -> new Excerpt()).headers();
-    Optional<String> digest =
-        credential.answer(offer.allValues("WWW-Authenticate"), bare.method(), bare.uri());
-    HttpResponse<T> response = send.apply(digest.orElseGet(credential::header));
-    if (digest.isEmpty() && response.statusCode() != 401) {
+    List<String> offer =
+        transport.send(bare, _ -> new Excerpt()).headers().allValues("WWW-Authenticate");
+    Optional<HttpResponse<T>> ofDigest =
+        credential.answer(offer, bare.method(), bare.uri()).map(send);
+    if (ofDigest.isPresent()
+        && (ofDigest.get().statusCode() != 401 || !Credential.offersBasic(offer))) {
+      return ofDigest.get();
+    }
+    HttpResponse<T> response = send.apply(credential.header());
+    if (response.statusCode() != 401) {
       takeBasic.add(bare.uri());
     }
-    return digest.isPresent() || response.statusCode() != 401
+    return ofDigest.isPresent() || response.statusCode() != 401
         ? response
         : credential
             .answer(response.headers().allValues("WWW-Authenticate"), bare.method(), bare.uri())

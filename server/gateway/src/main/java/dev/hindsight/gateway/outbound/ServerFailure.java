@@ -33,7 +33,8 @@ public final class ServerFailure extends HindsightException {
     return new ServerFailure(code(), ownWords, text);
   }
 
-  ServerFailure as(ErrorCode other) {
+  /** The same under another code. */
+  public ServerFailure as(ErrorCode other) {
     return new ServerFailure(other, ownWords, quote);
   }
 

@@ -5,6 +5,7 @@ import dev.hindsight.core.HindsightException;
 import dev.hindsight.gateway.call.Backend;
 import dev.hindsight.gateway.outbound.CappedGraphs;
 import dev.hindsight.gateway.outbound.Downloads;
+import dev.hindsight.gateway.outbound.Fetcher;
 import dev.hindsight.gateway.write.RemoteFile;
 import dev.hindsight.operators.Deadline;
 import dev.hindsight.rdf.OmissionSink;
@@ -15,9 +16,11 @@ import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Reads all statements of a file on another server, or fails. */
 final class DumpReader implements OmissionSink {
@@ -39,23 +42,43 @@ final class DumpReader implements OmissionSink {
     dump.get(
         RemoteFile.ACCEPT,
         (answer, stream) -> {
-          InputStream body = new BufferedInputStream(stream);
-          if (CappedGraphs.asksQuery(answer.address().toString())
-              || CappedGraphs.mayBeCut(answer, startOf(body))) {
-            throw dump.failed(
-                "it answers with the result of a query, which may be cut short with no sign; follow its endpoint instead");
+          if (CappedGraphs.asksQuery(answer.address().toString()) || CappedGraphs.isOne(answer)) {
+            throw mayBeCut();
           }
-          try {
-            new RemoteFile(answer).read(reader(), answer.asked().getPath(), body, sinks);
-          } catch (HindsightException bad) {
-            boolean ofTheFile =
-                bad.code() == ErrorCode.BAD_DATA || bad.code() == ErrorCode.UNSUPPORTED_MEDIA_TYPE;
-            throw ofTheFile
-                ? dump.failed("its file cannot be read").quoting(bad.getMessage())
-                : bad;
+          InputStream body = new BufferedInputStream(stream);
+          if (!CappedGraphs.hasItsLayout(answer, startOf(body))) {
+            parse(answer, body, sinks);
+            return;
+          }
+          LongAdder triples = new LongAdder();
+          parse(answer, body, sinks.stream().map(sink -> counting(sink, triples)).toList());
+          if (CappedGraphs.isALikelyLimit(triples.sum())) {
+            throw mayBeCut();
           }
         });
     return List.copyOf(leftOut);
+  }
+
+  private HindsightException mayBeCut() {
+    return dump.failed(
+        "it answers with the result of a query, which may be cut short with no sign; follow its endpoint instead");
+  }
+
+  private static QuadSink counting(QuadSink sink, LongAdder count) {
+    return (subject, predicate, object, graph) -> {
+      count.increment();
+      sink.accept(subject, predicate, object, graph);
+    };
+  }
+
+  private void parse(Fetcher.Fetched<?> answer, InputStream body, List<? extends QuadSink> sinks) {
+    try {
+      new RemoteFile(answer).read(reader(), answer.asked().getPath(), body, sinks);
+    } catch (HindsightException bad) {
+      boolean ofTheFile =
+          bad.code() == ErrorCode.BAD_DATA || bad.code() == ErrorCode.UNSUPPORTED_MEDIA_TYPE;
+      throw ofTheFile ? dump.failed("its file cannot be read").quoting(bad.getMessage()) : bad;
+    }
   }
 
   private byte[] startOf(InputStream body) {
@@ -70,20 +93,25 @@ final class DumpReader implements OmissionSink {
   }
 
   private RdfReader reader() {
-    return new RdfReader(
-            backend.workers(),
-            context ->
-                new ByteArrayInputStream(
-                    backend
-                        .fetcher()
-                        .fetch(context.toString(), Syntax.JSON_LD.mediaType(), deadline)
-                        .body()),
-            this)
+    return new RdfReader(backend.workers(), this::openContext, this)
         .onEmptyFile(
             name -> {
               throw dump.failed("a file holds no statement, so the store is left as it is")
                   .quoting(name);
             });
+  }
+
+  /** The server has chosen this address, so a failure only quotes it. */
+  private InputStream openContext(URI context) {
+    try {
+      return new ByteArrayInputStream(
+          backend.fetcher().fetch(context.toString(), Syntax.JSON_LD.mediaType(), deadline).body());
+    } catch (HindsightException failure) {
+      deadline.check();
+      throw dump.failed("a JSON-LD context of its file cannot be read")
+          .quoting(failure.getMessage())
+          .as(failure.code());
+    }
   }
 
   @Override

@@ -136,7 +136,7 @@ final class CallContext implements UpdateContext {
               new ByteArrayInputStream(fetched.body()),
               List.of(sink));
     }
-    if (CappedGraphs.mayBeCut(fetched, fetched.body())) {
+    if (CappedGraphs.mayBeCut(fetched, fetched.body(), quads.size())) {
       CappedGraphs.requireWhole(call.backend().fetcher(), fetched, quads.size(), call.deadline());
     }
     return quads;

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 /**
  * An RDF file that another server gives, as both {@code LOAD} and a refresh read it.
  *
- * <p>Its base is the address that was asked for. The one that it redirects to may have a signature,
- * a date or a mirror's name, which would rename the file's resources at each reading.
+ * <p>Its base is its lasting address. Another that it redirects to may have a signature, a date or
+ * a mirror's name, which would rename the file's resources at each reading.
  */
 public record RemoteFile(Fetcher.Fetched<?> answer) {
   /** Quads come first, since a server would leave a dataset's graphs out of triples. */
@@ -43,14 +43,14 @@ public record RemoteFile(Fetcher.Fetched<?> answer) {
         .withContexts(context -> open(context, reader.contexts()))
         .read(
             body,
-            new Document(name, syntax(), answer.asked().toString(), null)
+            new Document(name, syntax(), answer.home().toString(), null)
                 .delivered(answer.delivery()),
             sinks);
   }
 
   /** A JSON-LD context that a relative reference names lies beside the file, wherever that is. */
   private InputStream open(URI context, Function<URI, InputStream> contexts) {
-    URI relative = answer.asked().resolve(".").relativize(context);
+    URI relative = answer.home().resolve(".").relativize(context);
     URI beside = answer.address().resolve(relative);
     if (!beside.equals(context)) {
       try {
@@ -85,12 +85,14 @@ public record RemoteFile(Fetcher.Fetched<?> answer) {
     return UploadedFiles.syntaxOf(null, type, name);
   }
 
-  /** The names that it goes by, the most particular first. */
+  /** The names that it goes by, in the order in which they count. */
   private List<String> names() {
     Matcher given = FILE_NAME.matcher(answer.header("Content-Disposition"));
-    return Stream.concat(
+    return Stream.of(
+            Stream.of(answer.address().getPath()),
             given.results().map(found -> found.group(found.start(1) < 0 ? 2 : 1)),
-            Stream.of(answer.address().getPath(), answer.asked().getPath()))
+            Stream.of(answer.asked().getPath()))
+        .flatMap(Function.identity())
         .toList();
   }
 }

@@ -69,6 +69,24 @@ class SourceLeaksTest extends WithSource {
   }
 
   @Test
+  void norIsOneInTheAddressOfAContext() throws IOException {
+    Path file = Files.writeString(folder.resolve("bearer"), "Bearer " + TOKEN);
+    byte[] document =
+        "{\"@context\": \"%sterms?access_token=%s\", \"@id\": \"urn:s\", \"p\": 1}"
+            .formatted(mirror.address(), URLEncoder.encode(TOKEN, UTF_8))
+            .getBytes(UTF_8);
+    source.detour = exchange -> send(exchange, 200, document);
+    set(one, "dump", source.address() + "all.jsonld", "credentialFile", file.toString()).ok();
+
+    for (int status : List.of(404, 206)) {
+      mirror.detour = exchange -> send(exchange, status, new byte[1]);
+      String told = refresh(two).body() + kept();
+      assertTrue(told.contains("> failed: "), told);
+      assertFalse(told.contains("s3cr3t") || told.contains("OfThe"), told);
+    }
+  }
+
+  @Test
   void aFailureKeepsNoValueOfANoCopyStore() throws IOException {
     one.send("POST", "/claim/no-copy", "text/plain", "a").ok();
     set(one, "dump", source.address() + "all.ttl").ok();

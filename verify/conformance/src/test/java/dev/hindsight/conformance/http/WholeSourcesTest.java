@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
@@ -46,6 +48,66 @@ class WholeSourcesTest extends WithSource {
     source.detour = exchange -> redirect(exchange, status, mirror.address() + path);
 
     assertRefused(mirror.address() + path);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"301, v2/all.ttl", "308, v2/all.ttl", "302, all.ttl"})
+  void norIsOneWhoseOldServerStillAsksForTheCredential(int status, String path) throws IOException {
+    set(one, "dump", source.address() + "all.ttl", "credentialFile", credentialFile()).ok();
+    refresh(one).ok();
+    mirror.turtle = triples(0, 3);
+    source.detour =
+        exchange ->
+            exchange.getRequestHeaders().containsKey("Authorization")
+                && redirect(exchange, status, mirror.address() + path);
+
+    assertRefused(mirror.address() + path);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "301, drugs/, drugs/aspirin",
+    "302, drugs/, drugs/aspirin",
+    "308, v2/drugs, v2/aspirin",
+    "301, v2/drugs?signature=1, aspirin",
+    "302, 2027/drugs, aspirin"
+  })
+  void relativeIrisFollowAMoveAndNoLinkThatMayChange(int status, String target, String name) {
+    byte[] turtle = "<aspirin> <urn:p> 1 .".getBytes(UTF_8);
+    source.detour =
+        exchange ->
+            exchange.getRequestURI().getPath().equals("/drugs")
+                ? redirect(exchange, status, source.address() + target)
+                : send(exchange, 200, turtle, "Content-Type", "text/turtle");
+    set(one, "dump", source.address() + "drugs").ok();
+
+    refresh(one).ok();
+    one.update("LOAD <%sdrugs> INTO GRAPH <urn:store:b>".formatted(source.address())).ok();
+
+    assertEquals(
+        Collections.nCopies(2, source.address() + name),
+        one.rows("SELECT ?s { GRAPH ?g { ?s <urn:p> ?o } }"));
+  }
+
+  @Test
+  void tabsAloneRefuseAFileOnlyWhereItEndsAtALikelyLimit() {
+    AtomicInteger count = new AtomicInteger(1500);
+    source.detour =
+        exchange ->
+            send(
+                exchange,
+                200,
+                IntStream.range(0, count.get())
+                    .mapToObj("<urn:s%d>\t<urn:p>\t<urn:o> .\n"::formatted)
+                    .collect(Collectors.joining())
+                    .getBytes(UTF_8));
+    set(one, "dump", source.address() + "all.nt").ok();
+
+    assertEquals(1500, triplesOf(refresh(one)));
+    one.update("LOAD <%sall.nt> INTO GRAPH <urn:store:b>".formatted(source.address())).ok();
+
+    count.set(1001);
+    assertRefused("follow its endpoint");
   }
 
   @ParameterizedTest
@@ -90,12 +152,23 @@ class WholeSourcesTest extends WithSource {
     assertTrue(status(two).path("note").asText().contains("key odd"));
   }
 
+  private static byte[] packedByName(String name, byte[] content) throws IOException {
+    if (!name.endsWith(".gz")) {
+      return content;
+    }
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (GZIPOutputStream packed = new GZIPOutputStream(bytes)) {
+      packed.write(content);
+    }
+    return bytes.toByteArray();
+  }
+
   private void serveZipWith(String name, String content) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (ZipOutputStream zip = new ZipOutputStream(bytes)) {
       for (var file : Map.of("a.nt", triples(0, 10), name, content).entrySet()) {
         zip.putNextEntry(new ZipEntry(file.getKey()));
-        zip.write(file.getValue().getBytes(UTF_8));
+        zip.write(packedByName(file.getKey(), file.getValue().getBytes(UTF_8)));
       }
     }
     source.detour = exchange -> send(exchange, 200, bytes.toByteArray());
@@ -115,6 +188,8 @@ class WholeSourcesTest extends WithSource {
                 triples(10, 20),
                 "b",
                 "# Terms\n@prefix : <urn:> .",
+                "b.txt.gz",
+                triples(10, 20),
                 "b.hdt",
                 "$HDT",
                 "b.zip",
@@ -128,6 +203,18 @@ class WholeSourcesTest extends WithSource {
       assertTrue(command(two, "source", "refresh", "a").error().contains(name));
       assertEquals("ok", status(two).path("state").asText());
       assertTrue(status(two).path("note").asText().contains(name));
+    }
+    for (var companion :
+        Map.of(
+                "a.nt.graph", "http://lab.example/graph",
+                "a.nt.README", "See the terms.",
+                "examples/first.sparql", "PREFIX a: <urn:a> SELECT * { ?s ?p ?o }",
+                "shapes.shex", "PREFIX a: <urn:a> <S> { a:p . }",
+                "table.csv.gz", "a,b",
+                "notes.gz", "See the terms.")
+            .entrySet()) {
+      serveZipWith(companion.getKey(), companion.getValue());
+      assertEquals(10, triplesOf(refresh(one)), companion.getKey());
     }
   }
 
@@ -155,6 +242,17 @@ class WholeSourcesTest extends WithSource {
     assertEquals(2, triplesOf(refresh(one)));
     one.update("LOAD <%s> INTO GRAPH <urn:store:b>".formatted(source.address() + path)).ok();
     assertEquals(4, one.quads().size());
+  }
+
+  @Test
+  void theEndingOfItsAddressCountsBeforeANameInAHeader() {
+    byte[] turtle = "<urn:s> <urn:p> 1, 2 .".getBytes(UTF_8);
+    source.detour =
+        exchange ->
+            send(exchange, 200, turtle, "Content-Disposition", "attachment; filename=export.nt");
+    set(one, "dump", source.address() + "all.ttl").ok();
+
+    assertEquals(2, triplesOf(refresh(one)));
   }
 
   @Test
@@ -227,6 +325,22 @@ class WholeSourcesTest extends WithSource {
 
     assertEquals(30, triplesOf(refresh(one)));
     assertFalse(sent.toString().contains(BASIC));
+  }
+
+  @Test
+  void aServerThatOffersBothGetsBasicOnceItHasRefusedTheDigest() throws IOException {
+    set(one, "dump", source.address() + "all.ttl", "credentialFile", credentialFile()).ok();
+    source.detour =
+        exchange ->
+            !("Basic " + BASIC).equals(exchange.getRequestHeaders().getFirst("Authorization"))
+                && send(
+                    exchange,
+                    401,
+                    new byte[0],
+                    "WWW-Authenticate",
+                    "Digest realm=\"r\", nonce=\"n\", qop=\"auth\", Basic realm=\"r\"");
+
+    assertEquals(30, triplesOf(refresh(one)));
   }
 
   /** So little is left that the store is cleared and filled. */
