@@ -247,6 +247,10 @@ final class PathSearches {
             .formatted(variable));
   }
 
+  static boolean isEnd(Node predicate) {
+    return "sourceNode".equals(nameOf(predicate)) || "destinationNode".equals(nameOf(predicate));
+  }
+
   private static @Nullable String nameOf(Node node) {
     return node.isURI() && node.getURI().startsWith(NAMESPACE)
         ? node.getURI().substring(NAMESPACE.length())

@@ -90,6 +90,7 @@ public final class ServiceBody {
           }
         });
     if (body.isSteered) {
+      body.arguments.addAll(OpenEnds.of(pattern));
       body.bound.clear();
       body.lookUps.clear();
     }

@@ -743,6 +743,26 @@ class ServiceAsOneCallTest extends OnSmallCluster {
     assertEquals(List.of(), asked.stream().filter(text -> text.contains("VALUES")).toList());
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', true", "'?to a :Drug .', false", "'VALUES ?to { :b }', false"})
+  void aPathSearchGetsAnEndOnlyIfItsBodyGivesNone(String before, boolean sent) {
+    List<String> asked = new CopyOnWriteArrayList<>();
+    answers =
+        text -> {
+          asked.add(text);
+          return "{\"head\":{\"vars\":[]},\"results\":{\"bindings\":[]}}".getBytes(UTF_8);
+        };
+    rows(
+        """
+        PREFIX path: <http://www.ontotext.com/path#>
+        SELECT ?to { VALUES ?from { <urn:start> } SERVICE <E> {
+          %s SERVICE path:search { :x path:sourceNode ?from; path:destinationNode ?to } } }
+        """
+            .formatted(before));
+    assertFalse(asked.isEmpty());
+    asked.forEach(text -> assertEquals(sent, text.matches("(?s).*VALUES[^}]*urn:start.*"), text));
+  }
+
   @Test
   void wordsThatCannotBeSentAreRefused() {
     String words = "BIND(CONCAT('C:\\\\', 'users') AS ?words) ";

@@ -1,0 +1,9 @@
+# A remote path search no longer got its start
+
+Status: fixed
+
+- **Found by** a tester of the fixes to answers.
+- **How it showed.** A search inside `SERVICE` whose source was bound by the local query got 502, or no paths under `SILENT`. It was never released.
+- **Cause.** [The fix for steered searches](values-steer-a-remote-search.md) sent no value before any path search.
+- **Fix.** If the body gives a search neither end, its ends are arguments, as a text search's words are (`OpenEnds`).
+- **Test.** `ServiceAsOneCallTest.aPathSearchGetsAnEndOnlyIfItsBodyGivesNone`
