@@ -79,7 +79,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -98,8 +98,8 @@ public final class Gateway implements AutoCloseable {
   private static final long SAMPLE_CHECK_SECONDS = 1;
   private static final String SAMPLE_FILE = "queries";
 
-  private final ScheduledExecutorService chores =
-      Executors.newScheduledThreadPool(
+  private final ScheduledThreadPoolExecutor chores =
+      new ScheduledThreadPoolExecutor(
           3, Thread.ofPlatform().name("gateway-chores").daemon().factory());
   private final ExecutorService workers =
       Executors.newCachedThreadPool(
@@ -471,6 +471,7 @@ public final class Gateway implements AutoCloseable {
     copies.close();
     parsers.shutdown();
     workers.shutdown();
+    chores.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
     chores.shutdown();
     history.close();
     audit.close();

@@ -164,6 +164,7 @@ final class ClientConnection extends ChannelDuplexHandler {
     if (exchange != null
         && !handled
         && !closing
+        && exchange.body().hasArrived()
         && exchange.response().hasEnded()
         && !exchange.response().awaitsFlush()) {
       exchange.leaveConnection();
