@@ -27,7 +27,7 @@ class LevelGateTest {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @CsvSource({"0.4.0, 1, 1, 0", "0.4.0, 1, 1, 1", "0.5.0, 1, 2, 1"})
+  @CsvSource({"0.4.0, 1, 1, 0", "0.4.0, 1, 1, 1", "0.5.0, 1, 2, 1", "0.6.0, 1, 3, 1"})
   void itIsRefusedBesideAnEarlierReleaseBelowLevelTwo(
       String name, int lowest, int highest, int level) {
     String refusal =
@@ -40,7 +40,7 @@ class LevelGateTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.5.0, 1, 2, 2", "0.6.0, 2, 3, 1", "0.6.0, 2, 3, 3"})
+  @CsvSource({"0.5.0, 1, 2, 2", "0.6.0, 1, 3, 3", "0.7.0, 2, 4, 1", "0.7.0, 2, 4, 4"})
   void itStartsBesideItsOwnReleaseOrFromLevelTwo(String name, int lowest, int highest, int level) {
     assertEquals(level, startBeside(new Release(name, lowest, highest), level));
   }

@@ -23,9 +23,11 @@ class FurtherFeatureFaultsTest {
   static final List<String> RUNS =
       List.of(
           "--shards=2 --features=joins,moves,paths,tables,reasoning,versions --clients=rights"
-              + " --faults=kill,pause",
-          "--shards=1 --features=named,sources --faults=kill,pause",
-          "--shards=1 --relays=3 --features=warmup,rounds,reuse --faults=warm-start,switch-reuse");
+              + " --faults=kill,pause --reads=10",
+          "--shards=1 --features=named,sources --faults=kill,pause --reads=10",
+          // A local gateway warms up only if its cluster has answered a thousand queries.
+          "--shards=1 --relays=3 --features=warmup,rounds,reuse --faults=warm-start,switch-reuse"
+              + " --reads=100");
 
   @ParameterizedTest
   @FieldSource("RUNS")
@@ -39,7 +41,6 @@ class FurtherFeatureFaultsTest {
                 "--episodes=2",
                 "--settle=40s",
                 "--nodes=3",
-                "--reads=10",
                 "--writes=5",
                 "--port=" + TestCluster.freePorts(),
                 "--out=" + folder));

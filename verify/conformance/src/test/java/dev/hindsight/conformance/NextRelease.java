@@ -66,9 +66,9 @@ record NextRelease(Path classes) {
               "store/ledger",
               "ledger/state/WriteRules",
               List.of(
-                  "Outcome amend(WriteId id, Change change) {",
+                  "Change change = amend.change();",
                   """
-          Outcome amend(WriteId id, Change change) {
+          Change change = amend.change();
             if (tables.catalog.level() >= 5 && change instanceof LayoutChange.SplitShard) {
               return Refused.invalid("%s");
             }

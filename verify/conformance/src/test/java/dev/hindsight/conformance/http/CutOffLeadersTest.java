@@ -90,7 +90,9 @@ class CutOffLeadersTest {
                           new HindsightException(ErrorCode.LEDGER_UNREACHABLE, "cut")));
       try (LedgerClient found = RemoteLedger.connect(second, LEDGER);
           var _ = new PlacementLoop(first, lost, planners, () -> Map.of("g0", ""), round);
-          var _ = new PlacementLoop(second, found, planners, () -> Map.of("g0", ""), round.multipliedBy(3))) {
+          var _ =
+              new PlacementLoop(
+                  second, found, planners, () -> Map.of("g0", ""), round.multipliedBy(3))) {
         gateway.awaitCopy(QUERY);
       }
     }
