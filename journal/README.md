@@ -88,6 +88,10 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Reasoning and identity](reasoning.md) | A shape is rewritten into unions, from a schema and links that the gateway keeps by the result cache's proof. |
 | [Bindings and versions](read-parameters.md) | A binding enters during translation, and an earlier version is read with today's catalog. |
 | [Text in and out](text-in-and-out.md) | N-Triples, N-Quads and results have our own byte-level code, and other syntaxes stay with Jena. |
+| [One judge of what may be evaluated twice](evaluated-once.md) | One class says which operations draw or choose, and every shortcut asks it. |
+| [A budget for rewriting](budget-for-rewriting.md) | The work between parsing and running is charged to the request's memory and time. |
+| [Exact names in a search](exact-names-in-search.md) | A literal that is the whole name comes first, and scores for one word stay. |
+| [Graphs and datatypes under `sameAs`](unmerged-names.md) | Their names are not merged, in the data or in the query. |
 
 ## Learning
 
@@ -138,6 +142,8 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Handing history over](handing-history-over.md) | A node deletes changes and rollback states only once their new holders have them. |
 | [Retiring a primary](retiring-a-primary.md) | A promotion first stops the old primary, and fetches its last writes. |
 | [Concealed names](concealed-names.md) | The catalog lists a `--no-copy` store's graphs and predicates as digests. |
+| [Settings that travel with the data](travelling-settings.md) | A backup's settings are never older than its data. |
+| [Matching blank nodes](matching-blank-nodes.md) | How a refresh keeps the labels of unchanged blank nodes. |
 
 ## The ledger
 
@@ -183,6 +189,9 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Browsing in the console](browsing.md) | A resource's page opens on counts of quads and samples, and its exact counts may follow. |
 | [Named queries](named-queries.md) | A definition is a setting, a tag is a sum of hashes of rows, and a waiting read is tested by the result cache's proof. |
 | [Limits of access control](access-limits.md) | Which stated limits let data leak or ended access go on, and which do not. |
+| [One verdict](one-verdict.md) | A starved loop accepts or refuses a query while it is young, and then serves the oldest first. |
+| [One table of endpoints](table-of-endpoints.md) | Each route declares what it is, and one pipeline applies the rules. |
+| [The list of nodes](list-of-nodes.md) | Running nodes learn of added and removed ones through the ledger. |
 
 ## Checking and measuring
 

@@ -35,3 +35,15 @@ With the earliest deadline first, a second slow query takes no step until the fi
 - A starved loop refuses more look-ups: 23% for 14% in the case above, and 15% for 3% with 40% of a slow core. A loop that has its core is scheduled as before.
 - The case that is expected to fail, a core that is five times slower but not shared, has 36 late requests for 24. Such a loop is not starved, so it gets only the shorter age.
 - A query of a shape that counts as quick has no verdict until it has computed for 7 ms. Those gave all the requests over 7 s that remain.
+
+## The real runs
+
+These ran the command of `FeatureFaultsTest`, twice at once on the same eight cores, while other work kept the machine busy. They were started from the command line, and not by the test class. Each figure is one run's slowest 429, in seconds, and the limit is 1.
+
+| Build | Beside 14 busy loops | Without |
+|---|---|---|
+| Before | **1.16, which failed,** and 0.76 | Not run |
+| An earlier form of the change | 0.66, 0.61 | Not run |
+| After | 0.87, 0.73, 0.55, 0.55 | 0.53, 0.51, 0.57, 0.56 |
+
+Beside the busy loops, about 11% of the requests are refused, where 8% were.

@@ -1,6 +1,6 @@
 # A ledger and keepers that are put back to before a drain start without later writes
 
-Status: outside the promises, which [name it](../../docs/promises.md#what-no-node-can-tell)
+Status: open. What should happen is marked as expected to fail in `HandoverScenesTest`.
 
 - **Found by** the design's own model.
 - **How it shows.** A store's first shard moves to nodes that already hold other shards. Then the whole ledger and most of the former keepers are put back to before the move, while the new keepers are down. The ledger starts from the old log.

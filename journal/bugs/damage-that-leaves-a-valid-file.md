@@ -1,6 +1,6 @@
 # Damage that leaves a valid file is not noticed
 
-Status: outside the promises, as [the formats' page](../../docs/reference/formats.md#damage-that-cannot-be-seen) says
+Status: open. What should happen is marked as expected to fail in `PatchesTest` and `DamagedArchivesTest`.
 
 - **Found by** tests of file formats.
 - **How it showed.** A patch with no `TX` that is cut at a line's end applies in part. So does a compressed file whose last members were zeroed, if the zeros end with a block.

@@ -1,6 +1,6 @@
 # A keyed repeat applied twice once its key had been forgotten
 
-Status: fixed
+Status: fixed for dated keys, and open for others (`ExpiredKeysTest.noKeyIsEverForgotten`)
 
 - **Found by** a review of the ledger's limits.
 - **How it shows.** The ledger kept 250,000 keys, or a million young ones. A repeat after that was a new write.

@@ -1,6 +1,6 @@
 # A forced start trusts a keeper on an old copy of its disk
 
-Status: outside the promises, which [name it](../../docs/promises.md#what-no-node-can-tell)
+Status: open. What should happen is marked as expected to fail in `ExcusedNodeScenesTest`.
 
 - **Found by** the design's own model.
 - **How it shows.** Keepers a and b have an acknowledged write, and c lags. The ledger is lost, b is down, and a's disk is put back to before the write. After `ledger-rebuild --without b`, the store answers without the write, until b returns and fences it.

@@ -1,6 +1,6 @@
 # After a promotion, the old primary went on taking writes
 
-Status: fixed
+Status: fixed for a primary that answers, and open for one that returns later (`PromotionTest.norDoesOneThatReturnsAfterThePromotion`)
 
 - **Found by** a review of the manual.
 - **How it showed.** Both clusters acknowledged writes, and the new one lacked those of the last seconds, even when the old one was in reach.

@@ -1,6 +1,6 @@
 # A majority of members that is started anew leaves the old majority answering
 
-Status: outside the promises, which [name it](../../docs/promises.md#what-no-node-can-tell)
+Status: open. What should happen is marked as expected to fail in `ReplacedMemberScenesTest`.
 
 - **Found by** the design's own review.
 - **How it showed.** Most members were cut off, with a gateway. New processes under their names made a cold start. On real processes of 0.4.0, the old gateway then answered 71 of 71 queries without an acknowledged write.

@@ -1,6 +1,6 @@
 # Two histories each answer without the other's writes until they meet
 
-Status: outside the promises, which [name it](../../docs/promises.md#what-no-node-can-tell)
+Status: open. What should happen is marked as expected to fail in `ForcedStartScenesTest`.
 
 - **Found by** the design's own model.
 - **How it shows.** A start is forced on one store of three, which takes writes. Then that store is down, the ledger loses its disks, and the two others return. They are a quorum, so the old history starts again, with its tokens, and serving copies answer without the later writes.
