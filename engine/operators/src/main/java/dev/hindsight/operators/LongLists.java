@@ -41,7 +41,8 @@ final class LongLists {
     int[] ids = pattern.constants(run);
     List<Reading> lists = new ArrayList<>();
     for (Batch rows : input.partition(slots)) {
-      ShardView.Cursor cursor = pattern.narrowed(run, run.cursor());
+      // Not in the order of objects, where a comparison might find its first match only late.
+ ShardView.Cursor cursor = pattern.searching(run, run.cursor());
       pattern.takeKeys(rows, 0, ids);
       if (run.seek(cursor, ids, pattern.isNamed())) {
         lists.add(new Reading(cursor, rows));
@@ -82,7 +83,14 @@ final class LongLists {
     }
     int count = cursor.next(found[0], found[1], found[2], found[3], 0, wanted);
     run.scanned(count);
-    into.addAll(columns, count);
+    int[][] bySlot = new int[IntStream.of(slots).max().orElse(-1) + 1][];
+    for (int i = 0; i < slots.length; i++) {
+      bySlot[slots[i]] = columns[i];
+    }
+    Batch kept = pattern.passing(run, new Batch(bySlot, count));
+    if (kept.size() > 0) {
+      into.addAll(kept.columns(slots), kept.size());
+    }
     run.checkRoomFor(JoinTable.bytes(slots.length, into.size()));
     return count == wanted;
   }

@@ -1,5 +1,6 @@
 package dev.hindsight.operators;
 
+import java.util.function.IntPredicate;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import dev.hindsight.quads.ShardView;
@@ -47,6 +48,7 @@ final class MatchOperator implements Operator {
   private final boolean named;
 
   private List<Evaluation> objectTests = List.of();
+  private List<Evaluation> ownTests = List.of();
   private @Nullable TextConditions textConditions;
 
   /**
@@ -108,7 +110,13 @@ final class MatchOperator implements Operator {
       return tested.push(dead, allowance, watch, sink);
     }
     ShardView.Cursor plain = byObject ? run.cursor() : run.borrowCursor();
-    ShardView.Cursor cursor = narrowed(run, plain);
+    if (byObject) {
+      plain.preferObjectOrder();
+      if (!objectTests.isEmpty()) {
+        plain.skipObjects((objects, count) -> dropFailing(run, objects, count));
+      }
+    }
+    ShardView.Cursor cursor = searching(run, plain);
     int[] ids = constants(run);
     int most = oneIsEnough && !repeatsVariable ? 1 : Integer.MAX_VALUE;
     Matches matches = matches(run, input, dead);
@@ -237,14 +245,17 @@ final class MatchOperator implements Operator {
     }
     List<Plan> filters = following.stream().takeWhile(Plan.Filter.class::isInstance).toList();
     filteredBy(filters);
-    objectTests =
-        filters.stream()
-            .map(filter -> ((Plan.Filter) filter).condition())
-            .filter(
-                test -> test.slots().allMatch(slot -> slot == slots[2]) && test.isDeterministic())
-            .map(Evaluation::new)
-            .toList();
+    objectTests = testsOf(filters, slot -> slot == slots[2]);
+    ownTests = testsOf(filters, slot -> IntStream.of(slots).anyMatch(own -> own == slot));
     return this;
+  }
+
+  private static List<Evaluation> testsOf(List<Plan> filters, IntPredicate mayRead) {
+    return filters.stream()
+        .map(filter -> ((Plan.Filter) filter).condition())
+        .filter(test -> test.slots().allMatch(mayRead) && test.isDeterministic())
+        .map(Evaluation::new)
+        .toList();
   }
 
   /**
@@ -254,15 +265,17 @@ final class MatchOperator implements Operator {
     textConditions = TextConditions.of(plan, plans);
   }
 
-  /** A cursor that may leave out the matches which the filters after the pattern would drop. */
-  ShardView.Cursor narrowed(ShardRun run, ShardView.Cursor plain) {
-    if (byObject) {
-      plain.preferObjectOrder();
-      if (!objectTests.isEmpty()) {
-        plain.skipObjects((objects, count) -> dropFailing(run, objects, count));
-      }
+  /** Those of some matches that pass the following filters which read nothing else. */
+  Batch passing(Run run, Batch matches) {
+    return passing(run, ownTests, matches);
+  }
+
+  private static Batch passing(Run run, List<Evaluation> tests, Batch rows) {
+    Batch kept = rows;
+    for (Evaluation test : tests) {
+      kept = kept.size() == 0 ? kept : test.filter(run, kept);
     }
-    return searching(run, plain);
+    return kept;
   }
 
   /** The cursor, or one that reads it for the candidates of a text index. */
@@ -275,10 +288,7 @@ final class MatchOperator implements Operator {
   private void dropFailing(Run run, int[] objects, int count) {
     int[][] columns = new int[slots[2] + 1][];
     columns[slots[2]] = objects;
-    Batch kept = new Batch(columns, count);
-    for (Evaluation test : objectTests) {
-      kept = kept.size() == 0 ? kept : test.filter(run, kept);
-    }
+    Batch kept = passing(run, objectTests, new Batch(columns, count));
     for (int at = 0, next = 0; at < count; at++) {
       if (next < kept.size() && kept.value(slots[2], next) == objects[at]) {
         next++;

@@ -1,5 +1,6 @@
 package dev.hindsight.operators.fragment;
 
+import dev.hindsight.operators.PlanSlots;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.operators.Plan;
@@ -31,6 +32,8 @@ public record Fragment(
     boolean inColumns,
     int[] numbers) {
   static final int MAX_NUMBER = 1 << 20;
+
+ private static final int MOST_UNCHECKED_SLOTS = 0;
 
   public Fragment(
       Plan plan,
@@ -81,8 +84,14 @@ public record Fragment(
             in.hasMore() && in.bool(),
             in.hasMore() ? in.ints() : new int[0]);
     if (Arrays.stream(fragment.parameters).anyMatch(index -> index < 0 || index >= MAX_NUMBER)) {
-      throw Decoder.malformed("a parameter's number");
-    }
-    return fragment;
+      throw Decoder.malformed("a parameter's number"); } return fragment.slots > MOST_UNCHECKED_SLOTS ? fragment.narrowed() : fragment; }
+
+  /**
+   * With no more slots than it uses. It comes with the width of its whole query, and each batch has
+   * an array that long. If nothing names the last slot, any free one can number the keys.
+   */
+  private Fragment narrowed() {
+    int width = Math.min(slots - 2, PlanSlots.highest(plan, keys, outputs, numbers)) + 2;
+    return new Fragment(plan, width, items, parameters, keys, outputs, distinct, expectedBytes, inColumns, numbers);
   }
 }

@@ -414,13 +414,9 @@ class ProductsTest {
   }
 
   @Test
-  void existsOnACopySkipsTheObjectsThatItsFilterDrops() {
-    String text =
-        "SELECT * { ?s :mass ?m FILTER NOT EXISTS { ?c :under ?t FILTER(isBlank(?t) && ?c != ?s) } }";
-    spread.settleCopy();
-    Query query = query(spread, text).on(spread.copy(Coverage.ALL));
-    long work = sum(work(spread, query, ShapeClass.ON_COPY, ITEMS));
-    assertTrue(work < 100 * ITEMS, "it took " + work);
+  void existsTestsALongListOnceForWhatNoRowCanChange() {
+    assertWork(
+        "SELECT * { ?s :mass ?m FILTER NOT EXISTS { ?c :under ?t FILTER(isBlank(?t) && ?c != ?s) } }", ITEMS, 100 * ITEMS);
   }
 
   private static void assertWork(String text, int rows, long most) {
