@@ -42,7 +42,7 @@ final class LongLists {
     List<Reading> lists = new ArrayList<>();
     for (Batch rows : input.partition(slots)) {
       // Not in the order of objects, where a comparison might find its first match only late.
- ShardView.Cursor cursor = pattern.searching(run, run.cursor());
+      ShardView.Cursor cursor = pattern.searching(run, run.cursor());
       pattern.takeKeys(rows, 0, ids);
       if (run.seek(cursor, ids, pattern.isNamed())) {
         lists.add(new Reading(cursor, rows));

@@ -1,11 +1,11 @@
 package dev.hindsight.operators;
 
-import java.util.function.IntPredicate;
 import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Term;
 import dev.hindsight.quads.ShardView;
 import dev.hindsight.text.index.Searchable;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

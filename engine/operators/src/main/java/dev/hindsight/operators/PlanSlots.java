@@ -50,10 +50,19 @@ public final class PlanSlots {
       case Plan.Values values -> of(values.slots());
       case Plan.HashJoin(var right, var slots) -> in(right).of(slots);
       case Plan.ValueJoin join ->
-          in(join.right()).in(join.lookUp()).of(join.shared()).of(join.slots()).of(join.leftKeys()).of(join.rightKeys()).of(join.spare());
+          in(join.right())
+              .in(join.lookUp())
+              .of(join.shared())
+              .of(join.slots())
+              .of(join.leftKeys())
+              .of(join.rightKeys())
+              .of(join.spare());
       case Plan.Minus(var right, var slots) -> in(right).of(slots);
       case Plan.Closure path ->
-          in(path.step()).in(path.stepBack()).of(path.start(), path.end(), path.from(), path.to()).of(path.carried());
+          in(path.step())
+              .in(path.stepBack())
+              .of(path.start(), path.end(), path.from(), path.to())
+              .of(path.carried());
       case Plan.Reaches(var path, var goal) -> in(path).in(goal);
       case Plan.PathCount count -> in(count.path()).counts(count.countSlot());
       case Plan.Edges edges -> in(edges.step()).of(edges.from(), edges.to());
@@ -69,9 +78,11 @@ public final class PlanSlots {
         yield in(order.input());
       }
       case Plan.Distinct(var input, var slots) -> in(input).of(slots);
-      case Plan.Cutoff cutoff -> in(cutoff.input()).of(List.of(cutoff.key().value())).of(cutoff.identity());
+      case Plan.Cutoff cutoff ->
+          in(cutoff.input()).of(List.of(cutoff.key().value())).of(cutoff.identity());
       case Plan.Window window -> in(window.input());
-      case Plan.External _ -> throw new IllegalArgumentException("only a gateway can run this plan");
+      case Plan.External _ ->
+          throw new IllegalArgumentException("only a gateway can run this plan");
     };
   }
 

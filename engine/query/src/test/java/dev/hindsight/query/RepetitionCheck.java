@@ -1,9 +1,9 @@
 package dev.hindsight.query;
 
-import dev.hindsight.operators.HashJoinOperator;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Volatility;
+import dev.hindsight.operators.HashJoinOperator;
 import dev.hindsight.operators.KeyedWindowOperator;
 import dev.hindsight.operators.OnceOperator;
 import dev.hindsight.operators.Plan;
@@ -31,29 +31,45 @@ import org.jspecify.annotations.Nullable;
  * under a step that may run its input twice, with no {@link OnceOperator} between them. Small data
  * often gives the same choice twice, so a comparison of answers would miss that.
  *
- * <p>A gateway's operators hide their inputs, so it follows their fields. It cannot see a draw that one of
- * them has already compiled.
+ * <p>A gateway's operators hide their inputs, so it follows their fields. It cannot see a draw that
+ * one of them has already compiled.
  */
 final class RepetitionCheck {
   /** They may run their input again for the same rows. */
   private static final Set<Class<?>> REPEATING =
       withOperators(
           List.of(
-              Plan.Closure.class, Plan.Reaches.class, Plan.PathCount.class, Plan.Edges.class, Plan.Conjunction.class,
-              Plan.Seeded.class, Plan.Correlated.class, Plan.HashJoin.class, Plan.ValueJoin.class, Plan.Minus.class),
-          "ClosureOperator", "ReachesOperator", "PathCountOperator", "PathSearchOperator", "ConjunctionOperator",
-          "SeededOperator", "CorrelatedOperator", "HashJoinOperator", "ValueJoinOperator");
+              Plan.Closure.class,
+              Plan.Reaches.class,
+              Plan.PathCount.class,
+              Plan.Edges.class,
+              Plan.Conjunction.class,
+              Plan.Seeded.class,
+              Plan.Correlated.class,
+              Plan.HashJoin.class,
+              Plan.ValueJoin.class,
+              Plan.Minus.class),
+          "ClosureOperator",
+          "ReachesOperator",
+          "PathCountOperator",
+          "PathSearchOperator",
+          "ConjunctionOperator",
+          "SeededOperator",
+          "CorrelatedOperator",
+          "HashJoinOperator",
+          "ValueJoinOperator");
 
   /** They run their input once for each batch, which suits a draw for each row, but no choice. */
   private static final Set<Class<?>> BY_BATCH =
-      withOperators(List.of(Plan.LeftJoin.class, Plan.Exists.class), "LeftJoinOperator", "ExistsOperator");
+      withOperators(
+          List.of(Plan.LeftJoin.class, Plan.Exists.class), "LeftJoinOperator", "ExistsOperator");
 
   private static final Set<Class<?>> WINDOWS =
       withOperators(List.of(Plan.Window.class, KeyedWindowOperator.class), "WindowOperator");
 
   private static final Class<?> MEMBERS = operator("ConjunctionMembers");
 
-/** The nearest steps above that rule out a draw and a choice, or empty names. */
+  /** The nearest steps above that rule out a draw and a choice, or empty names. */
   private record Above(String noDraw, String noChoice) {
     static final Above NOTHING = new Above("", "");
   }
@@ -71,32 +87,41 @@ final class RepetitionCheck {
 
   private void visit(@Nullable Object part, Above above) {
     if (part == null
-        || !seen.computeIfAbsent(above, _ -> Collections.newSetFromMap(new IdentityHashMap<>())).add(part)) {
+        || !seen.computeIfAbsent(above, _ -> Collections.newSetFromMap(new IdentityHashMap<>()))
+            .add(part)) {
       return;
     }
     if (part instanceof Expression value && !value.isDeterministic() && !above.noDraw.isEmpty()) {
       throw new AssertionError(above.noDraw + " may draw twice: " + value);
     }
     boolean chooses =
-        WINDOWS.contains(part.getClass()) || (part instanceof Aggregate each && Volatility.chooses(each));
+        WINDOWS.contains(part.getClass())
+            || (part instanceof Aggregate each && Volatility.chooses(each));
     if (chooses && !above.noChoice.isEmpty()) {
       throw new AssertionError(above.noChoice + " may choose twice: " + part);
     }
     // Stores may each sample their own rows, since the gateway merges their groups.
-    Object whole = part instanceof Fragment fragment && fragment.plan() instanceof Plan.Group partial ? List.of(partial.input()) : part;
+    Object whole =
+        part instanceof Fragment fragment && fragment.plan() instanceof Plan.Group partial
+            ? List.of(partial.input())
+            : part;
     Above below = below(part, above);
     // A pipeline lists its stages as a conjunction, but never starts again.
     boolean isListing = part instanceof Plan.Pipeline || part.getClass() == MEMBERS;
     for (Object inner : partsOf(whole)) {
-      visit(isListing && inner instanceof Plan.Conjunction stages ? stages.members() : inner, below);
+      visit(
+          isListing && inner instanceof Plan.Conjunction stages ? stages.members() : inner, below);
     }
   }
 
   private static Above below(Object part, Above above) {
     String name = part.getClass().getSimpleName();
     // A table with no columns only tells whether there is a row.
-    if (part instanceof OnceOperator || (part instanceof Plan.HashJoin(Plan.Window _, var slots) && slots.length == 0)
-      || (part instanceof HashJoinOperator join && WINDOWS.contains(join.right().getClass()) && join.slots().length == 0)) {
+    if (part instanceof OnceOperator
+        || (part instanceof Plan.HashJoin(Plan.Window _, var slots) && slots.length == 0)
+        || (part instanceof HashJoinOperator join
+            && WINDOWS.contains(join.right().getClass())
+            && join.slots().length == 0)) {
       return Above.NOTHING;
     }
     if (REPEATING.contains(part.getClass())

@@ -442,8 +442,10 @@ public final class TestFederation implements Network, AutoCloseable {
 
   public RunStats run(
       QueryEngine engine, Query query, PreparedPlan plan, double budgetMicros, ResultSink sink) {
-    RunStats stats = Fiber.await( Fiber.start(loops.next(), () -> engine.run(query, plan, budgetMicros, sink)));
- RepetitionCheck.of(plan); return stats;
+    RunStats stats =
+        Fiber.await(Fiber.start(loops.next(), () -> engine.run(query, plan, budgetMicros, sink)));
+    RepetitionCheck.of(plan);
+    return stats;
   }
 
   /** From now on the node refuses connections. */

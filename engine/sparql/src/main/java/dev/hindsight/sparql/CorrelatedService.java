@@ -1,5 +1,6 @@
 package dev.hindsight.sparql;
 
+import dev.hindsight.algebra.Algebra;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Term;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.apache.jena.sparql.core.Var;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The query of a SERVICE that a LATERAL or an EXISTS fills in with the values of one row, since
@@ -34,6 +36,9 @@ public final class CorrelatedService {
   private final List<String> tokens;
   private final List<String> variables;
 
+  /** Whether a path of no steps could lead from a value to itself. */
+  private final boolean hasEmptyPath;
+
   /** For the query of an {@code Algebra.Service}. */
   public CorrelatedService(String query) {
     prologue = query.substring(0, query.indexOf(HEAD) + HEAD.length());
@@ -44,7 +49,11 @@ public final class CorrelatedService {
             .map(MatchResult::group)
             .toList();
     Names names = Names.remote();
-    new Patterns(names).translate(JenaParser.parse(query, Queries.DEFAULT_BASE).getQueryPattern());
+    Algebra body =
+        new Patterns(names)
+            .translate(JenaParser.parse(query, Queries.DEFAULT_BASE).getQueryPattern());
+    hasEmptyPath =
+        body.parts().anyMatch(part -> part instanceof Algebra.Closure path && path.reflexive());
     variables = names.named().stream().map(Var::getVarName).toList();
   }
 
@@ -125,26 +134,49 @@ public final class CorrelatedService {
           throw assigned();
         }
       }
-      String head = String.join(" ", tokens.subList(start, at));
       Map<String, Term> values = selectsAll ? outer : seen;
+      String head = verbatim(start, values);
       at++;
       String body = is(at, "SELECT") ? subquery(values) : elements(values, seen.keySet());
       start = at;
       for (int depth = 0; depth > 0 || !is(at, "}"); at++) {
         depth += is(at, "{") ? 1 : is(at, "}") ? -1 : 0;
       }
-      return "{ " + head + " " + body + " " + String.join(" ", tokens.subList(start, ++at));
+      at++;
+      return "{ " + head + " " + body + " " + verbatim(start, values);
+    }
+
+    /** A subquery's clauses from a token up to this one. They read the values that VALUES binds. */
+    private String verbatim(int start, Map<String, Term> values) {
+      for (int place = start, depth = 0; place < at; place++) {
+        depth += is(place, "(") ? 1 : is(place, ")") ? -1 : 0;
+        requireWritable(depth > 0 ? values.get(variable(place)) : null);
+      }
+      return String.join(" ", tokens.subList(start, at));
     }
 
     private String inExpression(Term value) {
       if (is(at - 1, "AS")) {
         throw assigned();
       }
-      return value.kind() == TermKind.BLANK ? "BNODE()" : value.toString();
+      requireWritable(value);
+      return value.toString();
     }
 
     private String inPattern(Term value) {
+      if (hasEmptyPath) {
+        requireWritable(value);
+      }
       return (value.kind() == TermKind.BLANK ? stranger : value).toString();
+    }
+
+    /** A stand-in for a blank node may only fail to match. It must not be read, or come back. */
+    private static void requireWritable(@Nullable Term value) {
+      if (value != null && value.kind() == TermKind.BLANK) {
+        throw new HindsightException(
+            ErrorCode.SERVICE_FAILED,
+            "a LATERAL or EXISTS gives a blank node to a SERVICE that uses it in an expression, or has a path with * or ?; no query can name a blank node, so leave such rows out with FILTER(!isBlank(...))");
+      }
     }
 
     private HindsightException assigned() {

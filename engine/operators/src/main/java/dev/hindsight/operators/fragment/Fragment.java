@@ -1,10 +1,10 @@
 package dev.hindsight.operators.fragment;
 
-import dev.hindsight.operators.PlanSlots;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.Encoder;
 import dev.hindsight.operators.Plan;
 import dev.hindsight.operators.PlanCodec;
+import dev.hindsight.operators.PlanSlots;
 import java.util.Arrays;
 
 /**
@@ -33,7 +33,7 @@ public record Fragment(
     int[] numbers) {
   static final int MAX_NUMBER = 1 << 20;
 
- private static final int MOST_UNCHECKED_SLOTS = 0;
+  private static final int MOST_UNCHECKED_SLOTS = 1024;
 
   public Fragment(
       Plan plan,
@@ -84,7 +84,10 @@ public record Fragment(
             in.hasMore() && in.bool(),
             in.hasMore() ? in.ints() : new int[0]);
     if (Arrays.stream(fragment.parameters).anyMatch(index -> index < 0 || index >= MAX_NUMBER)) {
-      throw Decoder.malformed("a parameter's number"); } return fragment.slots > MOST_UNCHECKED_SLOTS ? fragment.narrowed() : fragment; }
+      throw Decoder.malformed("a parameter's number");
+    }
+    return fragment.slots > MOST_UNCHECKED_SLOTS ? fragment.narrowed() : fragment;
+  }
 
   /**
    * With no more slots than it uses. It comes with the width of its whole query, and each batch has
@@ -92,6 +95,7 @@ public record Fragment(
    */
   private Fragment narrowed() {
     int width = Math.min(slots - 2, PlanSlots.highest(plan, keys, outputs, numbers)) + 2;
-    return new Fragment(plan, width, items, parameters, keys, outputs, distinct, expectedBytes, inColumns, numbers);
+    return new Fragment(
+        plan, width, items, parameters, keys, outputs, distinct, expectedBytes, inColumns, numbers);
   }
 }

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 class FragmentTest {
   private static final int WIDTH = 730_537;
   private static final Plan MATCH =
-      new Plan.Match(new Operand.Variable(0), new Operand.Variable(5), new Operand.Variable(2), null, false);
+      new Plan.Match(
+          new Operand.Variable(0), new Operand.Variable(5), new Operand.Variable(2), null, false);
 
   @Test
   void aReplicaMakesNoRoomForSlotsThatNothingUses() {
@@ -24,7 +25,9 @@ class FragmentTest {
 
   private static Fragment received(Plan plan) {
     int[] none = {};
-    Decoder in = new Decoder(new Fragment(plan, WIDTH, none, none, new int[] {0}, new int[] {2}, false).toBytes());
+    Decoder in =
+        new Decoder(
+            new Fragment(plan, WIDTH, none, none, new int[] {0}, new int[] {2}, false).toBytes());
     in.fixed();
     in.fixed();
     return Fragment.read(new Decoder(in.bytes()));

@@ -29,7 +29,9 @@ record Context(
     /** It is in a LATERAL, and must run once for each set of the values that it selects. */
     KEPT,
     /** It is also planned more than once, and all of its copies must give the same solutions. */
-    SHARED
+    SHARED,
+    /** One row may pass several copies, so they must share the draws of their groups too. */
+    SHARED_BY_ROW
   }
 
   Context keeping(Subqueries least) {
@@ -42,7 +44,11 @@ record Context(
   }
 
   boolean isCopy() {
-    return subqueries == Subqueries.SHARED;
+    return subqueries.compareTo(Subqueries.SHARED) >= 0;
+  }
+
+  boolean copiesRows() {
+    return subqueries == Subqueries.SHARED_BY_ROW;
   }
 
   Context knowing(Slots more) {

@@ -290,7 +290,7 @@ final class CostModel {
       }
       case Operation.Subquery subquery
           when !subquery.seeded(method, estimate.certain()).isEmpty() -> {
-        Slots seeds = subquery.seeded(method, estimate.certain());
+        Slots seeds = subquery.seeded(method, estimate.certain()).plus(subquery.substituted());
         double keys = Math.max(estimate.distinct(seeds), Double.MIN_NORMAL);
         PartialPlan inner =
             optimizer.apply(

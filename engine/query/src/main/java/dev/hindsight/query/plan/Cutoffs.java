@@ -77,7 +77,10 @@ final class Cutoffs {
     }
     Choices.Move last = part.moves().getLast();
     Slots certain = certainAfter(block, part);
-    return (blindRows == 0 || last.rows() * last.fanOut() >= Math.max(LEAST_ROWS_IN_STORE * blindRows, 4.0 * own.needed)) && certain.containsAll(Slots.of(own.key.value().slots().boxed().toList()))
+    return (blindRows == 0
+            || last.rows() * last.fanOut()
+                >= Math.max(LEAST_ROWS_IN_STORE * blindRows, 4.0 * own.needed))
+        && certain.containsAll(Slots.of(own.key.value().slots().boxed().toList()))
         && (own.identity.isEmpty() || own.identity.meets(certain))
         && keepsEveryRow(block, part);
   }

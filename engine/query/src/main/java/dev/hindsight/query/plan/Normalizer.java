@@ -317,7 +317,7 @@ final class Normalizer {
   private void subtractByRow(BlockDraft draft, Algebra right, Variables left, Context context) {
     Variables others = analysis.of(right);
     int[] shared = left.possible().and(others.possible()).toArray();
-    Context each = shared.length > 1 ? context.keeping(Context.Subqueries.SHARED) : context;
+    Context each = shared.length > 1 ? context.keeping(Context.Subqueries.SHARED_BY_ROW) : context;
     for (int slot : shared) {
       Operand.Variable mark = numbering.variable();
       Expression isBound = new Expression.Call("bound", List.of(new Operand.Variable(slot)));
@@ -519,13 +519,16 @@ final class Normalizer {
     Slots apart = context.keepsSubqueries() && !modifiers.isEmpty() ? substituted : Slots.NONE;
     Block rows = block(drawKeys.afreshFor(apart, body), context.apart(substituted));
     Slots given = given(substituted, whole);
-    Operation.Original original = original(whole, context);
+    // A group that only draws is keyed by its left row, which takes just one case of a LATERAL.
+    boolean isGroup = modifiers.isEmpty();
+    Operation.Original original =
+        isGroup && !context.copiesRows() ? null : original(whole, context);
     // Which rows a LIMIT keeps depends on all the others.
     boolean seedable =
-        given.isEmpty()
+        (given.isEmpty() || (isGroup && given.equals(substituted)))
             && original == null
             && modifiers.stream().noneMatch(Algebra.Window.class::isInstance);
-    Slots seeds = drawKeys.boundAtEachDraw(whole, analysis.of(whole).certain());
+    Slots seeds = drawKeys.boundAtEachDraw(whole, analysis.of(whole).certain().minus(given));
     return new Operation.Subquery(rows, modifiers, given, seedable ? seeds : Slots.NONE, original);
   }
 

@@ -72,15 +72,21 @@ record SubqueryPlans(
           ? new Plan.Seeded(all, keys.toArray(), visible.toArray())
           : once(all, keys, visible, true);
     }
+    // With no modifier, the rows of one tuple of keys mean nothing to those of another.
+    boolean isPlain = subquery.modifiers().isEmpty() && !item.repeatable();
+    boolean together =
+        subquery.substituted().isEmpty()
+            ? !seeds.isEmpty()
+            : isPlain && bound.certain().containsAll(keys);
     Plan rows =
         subquery(
             item,
             subquery.given(keys),
             0,
-            RowDemand.all(visible, demand.distinct()),
+            RowDemand.all(together ? visible.plus(keys) : visible, demand.distinct()),
             Long.MAX_VALUE);
     if (!item.repeatable()) {
-      return once(rows, keys, visible, !seeds.isEmpty());
+      return once(rows, keys, visible, together);
     }
     if (keys.isEmpty()) {
       return new Plan.HashJoin(rows, visible.toArray());

@@ -416,7 +416,23 @@ class ProductsTest {
   @Test
   void existsTestsALongListOnceForWhatNoRowCanChange() {
     assertWork(
-        "SELECT * { ?s :mass ?m FILTER NOT EXISTS { ?c :under ?t FILTER(isBlank(?t) && ?c != ?s) } }", ITEMS, 100 * ITEMS);
+        "SELECT * { ?s :mass ?m FILTER NOT EXISTS { ?c :under ?t FILTER(isBlank(?t) && ?c != ?s) } }",
+        ITEMS,
+        100 * ITEMS);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      textBlock =
+          """
+          LATERAL { ?p :cites ?q OPTIONAL { ?q :in ?k BIND(UUID() AS ?id) } } => 4000
+          LATERAL { SELECT ?p ?id { ?p :cites ?q OPTIONAL { ?q :in ?k BIND(UUID() AS ?id) } } LIMIT 1 } => 2000
+          LATERAL { ?p :cites ?q MINUS { ?q :in ?k FILTER(RAND() < 2) } } => 0
+          OPTIONAL { ?p :mentions ?m } LATERAL { ?p :cites ?q OPTIONAL { ?q :in ?k BIND(UUID() AS ?id) } FILTER(!BOUND(?m)) } => 3998
+          """)
+  void aGroupThatDrawsInALateralIsGivenTheValuesThatJoinIt(String pattern, int rows) {
+    assertWork("SELECT * { ?p :in ?j " + pattern + " }", rows, 200 * PAPERS);
   }
 
   private static void assertWork(String text, int rows, long most) {

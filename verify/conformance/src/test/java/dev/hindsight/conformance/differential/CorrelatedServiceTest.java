@@ -81,6 +81,21 @@ class CorrelatedServiceTest {
     assertTrue(refusal.contains("assigns ?k"), refusal);
   }
 
+  @Test
+  void aBlankNodeMatchesNothingThereAndIsRefusedWhereItWouldBeRead() {
+    String text = "SELECT ?b { BIND(BNODE() AS ?c) LATERAL { SERVICE :endpoint { %s } } }";
+    assertEquals(List.of(), ask(text.formatted("SELECT ?c ?b { ?c :p0 ?b } LIMIT 1")));
+    for (String body :
+        List.of(
+            "?c :p0* ?b",
+            "OPTIONAL { ?c :p0 ?n } BIND(COALESCE(?n, ?c) AS ?b)",
+            "SELECT ?c (isBlank(?c) AS ?b) { }")) {
+      String refusal =
+          assertThrows(HindsightException.class, () -> ask(text.formatted(body))).getMessage();
+      assertTrue(refusal.contains("blank node"), refusal);
+    }
+  }
+
   private static List<List<Term>> ask(String text) {
     return stores.select(
         stores.query(Queries.parse(PREFIX + text, null)),

@@ -14,7 +14,9 @@ enum Feature {
       "%pattern FILTER NOT EXISTS { ?a %link ?not }",
       "%pattern OPTIONAL { ?a %link ?not } FILTER(!BOUND(?not))",
       "%pattern MINUS { ?a %edge %node }"),
-  OPTIONAL("%pattern OPTIONAL { ?a %link ?more }", "%pattern OPTIONAL { %bound %edge ?more . ?more %edge %node }"),
+  OPTIONAL(
+      "%pattern OPTIONAL { ?a %link ?more }",
+      "%pattern OPTIONAL { %bound %edge ?more . ?more %edge %node }"),
   INNER_LIMIT(
       "{ SELECT * { %pattern } LIMIT 5000 }",
       "%pattern { SELECT ?a { ?a %link ?inner } LIMIT 5000 }",
@@ -30,7 +32,9 @@ enum Feature {
   /** Its constants are bound from outside the text. */
   PARAMETER("%pattern FILTER(?a != %node)", "%pattern { ?a %link %node } UNION { %node %link ?a }"),
   /** A variable goes by a second name. */
-  ALIAS("%pattern BIND(?a AS ?alias) ?alias %link ?aliased", "%pattern { SELECT (?inner AS ?a) { ?inner %link ?aliased } }");
+  ALIAS(
+      "%pattern BIND(?a AS ?alias) ?alias %link ?aliased",
+      "%pattern { SELECT (?inner AS ?a) { ?inner %link ?aliased } }");
 
   @SuppressWarnings("ImmutableEnumChecker") // It is unmodifiable.
   private final List<String> templates;

@@ -24,7 +24,7 @@ record PairedQuery(String text, Set<Feature> features) {
 
   private static final Pattern ASSIGNS_KEY = Pattern.compile("(VALUES \\(?|AS )\\?a\\b");
 
-/** Patterns that are small enough to go to each store whole. */
+  /** Patterns that are small enough to go to each store whole. */
   private static final List<String> STARS =
       List.of("?a %link ?b", "?a %link ?b", "?a %link ?b ; %link ?c", "?a %link ?b ; :p2 ?v");
 
@@ -43,8 +43,8 @@ record PairedQuery(String text, Set<Feature> features) {
           "SELECT X (COUNT(DISTINCT Y) AS ?r1) (COUNT(DISTINCT Z) AS ?r2) { %rows } GROUP BY X",
           "SELECT Y (COUNT(DISTINCT ?a) AS ?r1) (COUNT(Z) AS ?r2) { %rows } GROUP BY Y");
 
-  private static final List<String> PAGES = READERS.stream().filter(reader -> reader.contains("ORDER BY")).toList();
-
+  private static final List<String> PAGES =
+      READERS.stream().filter(reader -> reader.contains("ORDER BY")).toList();
 
   /** A form's pattern, under its own reader or another. */
   static PairedQuery ofForm(Random random, RewriteForm form, Set<Feature> features) {
@@ -59,7 +59,7 @@ record PairedQuery(String text, Set<Feature> features) {
   }
 
   /** A star, under a reader of its first page. */
- static PairedQuery ofStar(Random random, Set<Feature> features) {
+  static PairedQuery ofStar(Random random, Set<Feature> features) {
     String star = new JoinPieces(random).fill(STARS.get(random.nextInt(STARS.size())));
     return new PairedQuery(read(with(features, star, random), PAGES, random), features);
   }
@@ -77,7 +77,10 @@ record PairedQuery(String text, Set<Feature> features) {
       }
       if (template.contains("%select")) {
         String select = read(pattern, READERS, random);
-        template = template.replace("%names", String.join(" ", variablesOf(select))).replace("%select", select);
+        template =
+            template
+                .replace("%names", String.join(" ", variablesOf(select)))
+                .replace("%select", select);
       }
       pattern = pieces.fill(template.replace("%pattern", pattern));
     }
@@ -90,16 +93,20 @@ record PairedQuery(String text, Set<Feature> features) {
     Collections.shuffle(names, random);
     names.addAll(List.of("?none", "?neither", "?nor"));
     String reader =
-        readers.get(random.nextInt(readers.size()))
+        readers
+            .get(random.nextInt(readers.size()))
             .replaceAll("\\bX\\b", names.get(0))
             .replaceAll("\\bY\\b", names.get(1))
             .replaceAll("\\bZ\\b", names.get(2));
-    String own = pattern.contains("?r1") ? reader.replace("?r1", "?r3").replace("?r2", "?r4") : reader;
+    String own =
+        pattern.contains("?r1") ? reader.replace("?r1", "?r3").replace("?r2", "?r4") : reader;
     return new JoinPieces(random).fill(own.replace("%rows", pattern));
   }
 
   private static List<String> variablesOf(String select) {
-    return Queries.parse(PREFIX + select, null).variables().stream().map(name -> "?" + name).toList();
+    return Queries.parse(PREFIX + select, null).variables().stream()
+        .map(name -> "?" + name)
+        .toList();
   }
 
   boolean isOrdered() {

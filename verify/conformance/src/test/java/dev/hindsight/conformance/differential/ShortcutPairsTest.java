@@ -1,10 +1,6 @@
 package dev.hindsight.conformance.differential;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.InputStream;
-import java.util.LinkedHashSet;
-import java.util.Collections;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,18 +14,18 @@ import dev.hindsight.query.plan.Coverage;
 import dev.hindsight.query.run.QueryEngine;
 import dev.hindsight.sparql.ParsedQuery;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,13 +41,14 @@ import org.junit.jupiter.api.io.TempDir;
  * twice.
  *
  * <p>After some worlds of all kinds of query, it draws only for the pairs that have not yet met.
- * All must meet but those in {@code pairs-apart.txt}. {@code -Dworlds=N} sets the first part's length.
+ * All must meet but those in {@code pairs-apart.txt}. {@code -Dworlds=N} sets the first part's
+ * length.
  */
 class ShortcutPairsTest {
   private static final int PLANS_ON_STORES = 3;
   private static final int PLANS_OF_A_STAR = 12;
   private static final int STARS_PER_FEATURE = 4;
- private static final int WORLDS_OF_STARS = 8;
+  private static final int WORLDS_OF_STARS = 8;
   private static final int TRIES_PER_WORLD = 4;
   private static final int MOST_FURTHER_WORLDS = Integer.getInteger("further", 200);
   private static final int MAX_REPORTED = 6;
@@ -64,7 +61,7 @@ class ShortcutPairsTest {
   }
 
   private final Set<Pair> unmet = new LinkedHashSet<>();
-  
+
   private final List<String> failures = new ArrayList<>();
 
   @TempDir Path folder;
@@ -82,7 +79,9 @@ class ShortcutPairsTest {
     for (int world = 0; world < WORLDS_OF_STARS; world++) {
       inWorld(seed++, this::tryStars);
     }
-    for (int world = 0; world < MOST_FURTHER_WORLDS && !unmet.isEmpty() && failures.isEmpty(); world++) {
+    for (int world = 0;
+        world < MOST_FURTHER_WORLDS && !unmet.isEmpty() && failures.isEmpty();
+        world++) {
       inWorld(seed++, trial -> List.copyOf(unmet).forEach(pair -> tryToMeet(trial, pair)));
     }
     assertTrue(failures.isEmpty(), () -> failures.size() + " wrong answers:\n" + shortest());
@@ -113,8 +112,10 @@ class ShortcutPairsTest {
     Random random = new Random(new SplittableRandom(seed).nextLong());
     World drawn = World.drawManyToMany(random, true);
     World world = sharesFewSubjects(seed) ? drawn.bySubject() : drawn;
-    int[] shards = seed % 4 == 3 ? new int[] {1} : random.ints(2 + random.nextInt(3), 1, 3).toArray();
-    try (TestFederation stores = TestFederation.withUnlikeReplicas(folder.resolve("world-" + seed), shards)) {
+    int[] shards =
+        seed % 4 == 3 ? new int[] {1} : random.ints(2 + random.nextInt(3), 1, 3).toArray();
+    try (TestFederation stores =
+        TestFederation.withUnlikeReplicas(folder.resolve("world-" + seed), shards)) {
       for (int graph = 0; graph < World.GRAPHS; graph++) {
         Term name = World.graph(graph);
         List<Quad> quads = world.quads().stream().filter(it -> it.graph().equals(name)).toList();
@@ -127,9 +128,11 @@ class ShortcutPairsTest {
     }
   }
 
-  private static boolean sharesFewSubjects(long seed) { return seed % 2 == 0; }
+  private static boolean sharesFewSubjects(long seed) {
+    return seed % 2 == 0;
+  }
 
- private record Trial(TestFederation stores, World world, Random random, long seed) {}
+  private record Trial(TestFederation stores, World world, Random random, long seed) {}
 
   private void tryAllForms(Trial trial) {
     Random random = trial.random;
@@ -139,45 +142,62 @@ class ShortcutPairsTest {
         Set<Feature> features = EnumSet.of(feature, random.nextInt(3) == 0 ? other : feature);
         check(trial, PairedQuery.ofForm(random, form, features), PLANS_ON_STORES, 1);
       }
-      }}
+    }
+  }
 
-/** A store's cutoff needs a rare plan, and goes wrong only if the top of the order is
- * ruled out from another store.
- */
-private void tryStars(Trial trial) { for (Feature feature : Feature.values()) {
-int stars = (feature == Feature.NEGATION && sharesFewSubjects(trial.seed) ? 24 : 1) * STARS_PER_FEATURE;
- for (int star = 0; star < stars; star++) { check(trial, PairedQuery.ofStar(trial.random, Set.of(feature)), PLANS_OF_A_STAR, 1);
+  /**
+   * A store's cutoff needs a rare plan, and goes wrong only if the top of the order is ruled out
+   * from another store.
+   */
+  private void tryStars(Trial trial) {
+    for (Feature feature : Feature.values()) {
+      int stars =
+          (feature == Feature.NEGATION && sharesFewSubjects(trial.seed) ? 24 : 1)
+              * STARS_PER_FEATURE;
+      for (int star = 0; star < stars; star++) {
+        check(trial, PairedQuery.ofStar(trial.random, Set.of(feature)), PLANS_OF_A_STAR, 1);
       }
     }
   }
 
-  private static Feature anyFeature(Random random) { return Feature.values()[random.nextInt(Feature.values().length)]; }
+  private static Feature anyFeature(Random random) {
+    return Feature.values()[random.nextInt(Feature.values().length)];
+  }
 
- private void tryToMeet(Trial trial, Pair pair) {
+  private void tryToMeet(Trial trial, Pair pair) {
     List<Enum<?>> both = List.of(pair.first, pair.second);
-    Set<Feature> features = Stream.of(Feature.values()).filter(both::contains).collect(Collectors.toSet());
+    Set<Feature> features =
+        Stream.of(Feature.values()).filter(both::contains).collect(Collectors.toSet());
     List<RewriteForm> forms =
         Stream.of(RewriteForm.values())
-            .filter(form -> features.size() == 2 || form.shortcuts.stream().anyMatch(both::contains))
+            .filter(
+                form -> features.size() == 2 || form.shortcuts.stream().anyMatch(both::contains))
             .toList();
     for (int tried = 0; tried < TRIES_PER_WORLD && unmet.contains(pair); tried++) {
       RewriteForm form = forms.get(trial.random.nextInt(forms.size()));
- // A feature may be what brings in the other shortcut.
- Set<Feature> asked = features.isEmpty() && tried % 2 == 1 ? Set.of(anyFeature(trial.random)) : features;
-      check(trial, PairedQuery.ofForm(trial.random, form, asked), form.plansOnStores() + 1, form.plansOnCopy());
+      // A feature may be what brings in the other shortcut.
+      Set<Feature> asked =
+          features.isEmpty() && tried % 2 == 1 ? Set.of(anyFeature(trial.random)) : features;
+      check(
+          trial,
+          PairedQuery.ofForm(trial.random, form, asked),
+          form.plansOnStores() + 1,
+          form.plansOnCopy());
     }
   }
 
   private void check(Trial trial, PairedQuery query, int onStores, int onCopy) {
     TestFederation stores = trial.stores;
-    SplittableRandom plans = new SplittableRandom(trial.random.nextLong()); List<List<Term>> specified = Specification.answer(trial.world, query.writtenOut()).orElse(null);
+    SplittableRandom plans = new SplittableRandom(trial.random.nextLong());
+    List<List<Term>> specified = Specification.answer(trial.world, query.writtenOut()).orElse(null);
     if (specified == null) {
       return;
     }
     ParsedQuery parsed = query.asked();
     Query plain = stores.query(parsed);
     List<Supplier<List<List<Term>>>> ways = new ArrayList<>();
-    ways.add(() -> stores.select(new QueryEngine(stores, Endpoints.NONE), plain, new ArrayList<>()));
+    ways.add(
+        () -> stores.select(new QueryEngine(stores, Endpoints.NONE), plain, new ArrayList<>()));
     ways.add(() -> stores.select(stores.onSomeCopy(parsed, Query.ALL_STORES, plans), plans));
     Query copied = plain.on(stores.copy(Coverage.ALL));
     ways.addAll(Collections.nCopies(onCopy, () -> stores.select(copied, plans)));
@@ -187,10 +207,14 @@ int stars = (feature == Feature.NEGATION && sharesFewSubjects(trial.seed) ? 24 :
       long[] before = Stream.of(Shortcut.values()).mapToLong(stores::timesTaken).toArray();
       String actual = new RandomQuery.Drawn("", "", "", query.isOrdered()).outcome(way);
       if (!actual.equals(expected)) {
-        failures.add("world %d: %s\nexpected %s\nbut got  %s".formatted(trial.seed, query.text(), expected, actual));
+        failures.add(
+            "world %d: %s\nexpected %s\nbut got  %s"
+                .formatted(trial.seed, query.text(), expected, actual));
         return;
       }
-      Stream<Shortcut> taken = Stream.of(Shortcut.values()).filter(each -> stores.timesTaken(each) > before[each.ordinal()]);
+      Stream<Shortcut> taken =
+          Stream.of(Shortcut.values())
+              .filter(each -> stores.timesTaken(each) > before[each.ordinal()]);
       pairsOf(Stream.concat(taken, query.features().stream().sorted())).forEach(unmet::remove);
     }
   }
