@@ -168,3 +168,46 @@ An independent review compared, by reading, those that changed from b9ae39b9 to 
 | `JudgedOnArrivalTest`, `HeavyBurstTest`, `NameOrderTest`, `UndoRunbookTest`, `ServiceAsOneCallTest` | Stricter: old cases keep their assertions, and two lost their marks | |
 | `LostCommitsTest`, `ServingCopiesTest`, `LoadAcrossSplitTest`, `SmallCluster`, `MemoryFile` | As strict: shared set-up, or a new parameter that changes nothing | |
 | All others, `LateNodesTest` among them | Only added lines | |
+
+## The sixth check
+
+An independent reviewer, a model that wrote none of these changes, read those that had had no second reader, and every removed or changed line of a test or checker from 9150e424b to cfb2faf64. Added tests were not read.
+
+### Changes up to 9150e424b
+
+| Check | Verdict | Why, or what can still pass |
+|---|---|---|
+| The ten expected failures in `ExcusedNodeScenesTest`, `ForcedStartScenesTest`, `ReplacedMemberScenesTest`, `HandoverScenesTest`, `DamagedArchivesTest`, `PatchesTest`, `LoneWitnessTest`, `ExpiredKeysTest`, `ChangeLogTest` and `PromotionTest` | Restored by 8ced7de95 | Each has its old steps, assertion and mark; only names and signatures have followed the code. Their ten cases remain open |
+| `RandomPathsTest`, `ReasoningDifferentialTest` | Restored by 8ced7de95 | 60 graphs; three worlds, three rounds and over 300 answers with rows |
+| `--features all` | Restored in effect by 550b9e5c4 | `FurtherFeatureFaultsTest` names all ten, in `./check full`, and fails if another is left out. Each gets two episodes: seven see only kills and pauses, and three only warm starts and switches of reuse |
+| `StarvedLoopTest` | **Was looser, and is restored** | The first workload is back with its six rows, beside the harder one. Five pass. One is expected to fail: see below |
+| `HeavyBurstTest` | As strict for the new rule | Slow queries must still be refused, and light ones must now be let in |
+| The fault checker's `Service`, `Horizon` | As strict for all earlier requests | The allowances apply only to a read that waits, and to a run with `reuse`, where acknowledged writes are still checked with none. A waiting read's first refusal may come as late as a later one, since the record cannot tell them apart |
+| `OldDisksTest`, `LateNodesTest` | **Looser, not restored** | No test salvages amid, or right after, the cold start that a late node causes. The old forms met that only by random eras and timing, so they would fail now and then. A scene that forces this order is missing |
+| `BalancersTest` | **Looser, not restored** | A balancer that serves one round in 29 s. The old limit depended on the machine's speed |
+| `CallTest.aQuickRunOfSuchAShape…`, `BusyReplicaTest` | **Looser, not restored** | Anything, on a starved or stalled machine, where they are skipped. Both need virtual time to do without the skip |
+| `Calm`, `Replay`, `Gateways`, `RollingUpgradeTest`, `ViewsTest`, `LoneWitnessTest`'s drop, `ForkedScene` | **Looser, as the fifth check says, and not restored** | The old `Calm` and `Replay` called right behaviour wrong, and the old `Gateways` hardly loaded the healthy gateway. The next three depend on timing. `ForkedScene` has no stricter earlier form |
+| The simulation's `gatewaysFailed`, `nodesExcused` and `ledgerLost`; `verify/planted-bugs` | **Unchanged** | Those excuses still last a whole storm, and CI still plants no bugs |
+
+**The restored `StarvedLoopTest` shows a cost of 9ece4baa5.** On a core of 0.4 times the usual speed, of which the loop gets 0.4, the first workload's look-ups were answered at 98.9% in 9150e424b and at 99.0% just before that commit. Now 84.1% are, and the floor was 85%. The share of searches rose from 31% to 38%. The test runs in virtual time, and three runs gave the same figures. With the harder workload, look-ups fell from 97% to 85.2%, just above the same floor.
+
+### Changes since 9150e424b
+
+| Test | Verdict | Why, or what can now pass |
+|---|---|---|
+| `BriefWorkTest` | As strict | A refusal is held for exactly the age up to which it may be refused, and that went from 750 to 550 ms. Its warm-up is longer, since warmth now takes traffic, and the old warm-up is a case of its own |
+| `SourcesTest.rightsAndAllowedAddressesApply` | Stricter | It had asserted the leak. Four tokens must now be denied the credential, and root must get it |
+| `GrowingBackupTest`, `RetentionTest` | As strict | A backup has one more file, `contents`. The lists are still exact, and that file is damaged too |
+| `NameOrderTest` | As strict for callers | It asserts the method that replaced `isOpen`, on four more series |
+| `HiddenStoreWalkTest` | Stricter on CPU time. **Looser, narrowly and rightly,** on `era` and `digest`, which are random | A field of either name that follows a hidden store, at any endpoint. A new case checks the digest of `/settings` |
+| `FurtherFeatureFaultsTest` | As strict, with **another workload** after a failure | Its third run has 100 reads a second for 10, since a gateway warms up only after 1,000 queries. The seed, the faults and every limit are the same. The failed run's record was not read |
+| `LevelGateTest`, `NextRelease`, `RollingUpgradeTest` | As strict | They follow the new level. 0.6.0 is now tried with its true levels, 1 to 3 |
+| `QueryEngineTest.aServiceThatWouldNeed…`, deleted; `ServiceAsOneCallTest`'s limit inside `EXISTS` | Stricter | They required refusals. Those queries are now answered, and `CorrelatedServiceTest` compares them with the specification |
+| `RestoreAmidUpgradeTest`, deleted | **Looser: it went with a released behaviour** | 9150e424b restores at a gateway of 0.4.0. Today's `restore` refuses, which `RestoreAtAnOldGatewayTest` checks |
+| `ClientLimitsTest` | **Looser, not restored** | The cap went from 0.1 to 0.03 cores, with the same bound of 1 s of CPU time in 3 s. So a client may take 11 times its cap, where it was 3 times. The old form depended on the machine's speed |
+| `LoadRelayTest` | **Looser, not restored** | Each call gets 180 s, whatever the product asks for, so a timeout that is too short goes unseen. The old form depended on the machine's speed |
+| `CallTest.aRefusalInTheMiddleOfARun…` | The same assertion, on **another case** | Its shape is new, and a request that is read late is sent again. A known heavy shape is no longer tried |
+| `GroupCommitWindowTest`, `WarmupScheduleTest`, `SearchTest`, `TextIndexesTest`, `ProxyQueueTest`, `ManyRelaysTest`, `FreshHalvesTest`, `HistoryHandoverTest`, `LineageTest` | As strict | They follow changed constants, scores and messages, or lose what tested deleted code. A blank search now finds nothing, where it was refused |
+| `RenewalTest`, `ConditionalReadsTest`, `RealSourcesTest`, `EvaluatedOnceTest`, `PatchOrderTest`, `RandomOntology` | Stricter | More cases. `RandomOntology` draws other worlds from the same seeds |
+| The fault checker | As strict | No rule has changed. The excuse for times in backups also covers the new fault of a clock's rate |
+| All others | As strict | Names, signatures, comments and shared set-up |

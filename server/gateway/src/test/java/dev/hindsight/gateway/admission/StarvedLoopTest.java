@@ -191,9 +191,25 @@ class StarvedLoopTest {
     assertPrompt(run(speed, coreShare, EnumSet.allOf(Shape.class)), leastLookUps, leastSearches);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 1, 0.95",
+    "1, 0.4, 0.99, 0.7",
+    "1, 0.12, 0.6, 0.2",
+    "0.4, 1, 0.99, 0.5",
+    "0.2, 1, 0.85, 0.3"
+  })
+  void queriesOfSteadyCostArePrompt(
+      double speed, double coreShare, double leastLookUps, double leastSearches) {
+    Set<Shape> steady = EnumSet.complementOf(EnumSet.of(Shape.VIEWED));
+    assertPrompt(run(speed, coreShare, steady), leastLookUps, leastSearches);
+  }
+
+  /** Only 84% of the look-ups are answered. */
   @Test
-  void queriesOfSteadyCostArePromptOnACoreThatIsFiveTimesSlower() {
-    assertPrompt(run(0.2, 1, EnumSet.complementOf(EnumSet.of(Shape.VIEWED))), 0.85, 0.3);
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void mostLookUpsBesideThemAreAnsweredOnASlowCoreThatIsShared() {
+    queriesOfSteadyCostArePrompt(0.4, 0.4, 0.85, 0.2);
   }
 
   /** One in eight then needs over 2 s, with no warning. */
