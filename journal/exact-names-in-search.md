@@ -13,4 +13,4 @@
 
 **The index.** `Scorer.mostScore` is still a function of weight and length alone, so segments keep their order and format. Only the name can beat that bound, so documents with the full weight are not passed over until they are longer than the name.
 
-**Nodes of 0.6.0** ignore the third argument of `textscore`, and give the score again as the second key. So no new level is needed.
+**Nodes of 0.6.0.** The first version kept the function's name, and a tester showed that a triple in an old and a new store then came twice, with two scores. So the new score is `textshare`, which a gateway computes itself until level 4. Replicas keep `textscore` for old gateways. Until the upgrade is finished, stores still filter the matches, but send all of them and not only the best.

@@ -10,6 +10,6 @@
 
 **Chosen.** One pass over the shape ties together values that are assigned or compared. Variables that ties reach from a triple pattern hold ids. Those reached from a `GRAPH` or a `DATATYPE` hold names, and constants tied to them stay as written. A datatype that meets an id is merged, so its label is found.
 
-A graph's variable may also stand in a triple, as in `GRAPH ?g { ... } ?g :source ?x`. For the aliases that the query names, that triple also matches at the least of the group, so the query equals the one with the name written in. With no name given, `?g` still joins only where the graph's name is the least of its group.
+A graph's variable may also stand in a triple, as in `GRAPH ?g { ... } ?g :source ?x`. Where the query itself chooses its values, by `VALUES`, `BIND` or a filter around the pattern, a triple, a path, a search or a comparison with an id takes it for the least of its group. The first version did so only for constants, and only in triples, and a tester lost rows with a computed IRI. With no name given, `?g` still joins only where the graph's name is the least of its group.
 
 The pass runs only when there are links, and its result is kept with the rewriting.

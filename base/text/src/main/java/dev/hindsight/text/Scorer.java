@@ -77,10 +77,27 @@ public final class Scorer {
 
   /** It is 0 unless the term is a literal that matches. */
   public float score(Slice term) {
-    if (!term.kind().isLiteral() || !isInLanguage(term)) {
+    float weight = weightOf(term);
+    if (weight == 0) {
       return 0;
     }
     int length = length(term);
+    if (mayBeName(weight, length) && Folding.fold(term.text()).equals(foldedName)) {
+      return 1;
+    }
+    float share = weight / Math.max(length + total.lacking(), nameLength);
+    return name == null ? share : Math.min(1, share);
+  }
+
+  /** See {@link Search#EARLIER_SCORE}. */
+  public float earlierScore(Slice term) {
+    return weightOf(term) / length(term);
+  }
+
+  private float weightOf(Slice term) {
+    if (!term.kind().isLiteral() || !isInLanguage(term)) {
+      return 0;
+    }
     String written = term.text();
     String levelled = Folding.levelled(written);
     Arrays.fill(weights, 0);
@@ -88,15 +105,7 @@ public final class Scorer {
     if (!levelled.equals(written)) {
       weighAll(levelled);
     }
-    float weight = total.weight();
-    if (weight == 0) {
-      return 0;
-    }
-    if (mayBeName(weight, length) && Folding.fold(written).equals(foldedName)) {
-      return 1;
-    }
-    float share = weight / Math.max(length + total.lacking(), nameLength);
-    return name == null ? share : Math.min(1, share);
+    return total.weight();
   }
 
   /** Whether a literal's text is the search's name, letter for letter. */

@@ -21,7 +21,13 @@ public record Search(Term words, Clause clause, @Nullable String name) {
    * The same for its score. With a third argument, it says whether the literal is the search's name
    * letter for letter, which ranks it first among equal scores.
    */
-  public static final String SCORE = "textscore";
+  public static final String SCORE = "textshare";
+
+  /**
+   * The score as release 0.6.0 gives it, which its gateways ask of replicas during an upgrade. Its
+   * replicas do not know {@link #SCORE}.
+   */
+  public static final String EARLIER_SCORE = "textscore";
 
   /** One query asks for its search several times. A lost update does no harm. */
   private static final @Nullable Search[] RECENT = new Search[32];

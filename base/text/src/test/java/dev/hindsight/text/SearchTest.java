@@ -118,6 +118,8 @@ class SearchTest {
     assertEquals(8f / 15, score("warfarin", "Warfarin sodium"));
     assertEquals(1, score("warfarin sodium", "Warfarin sodium"));
     assertEquals(8f / 15, score("warfarin sodium", "Warfarin"));
+    Scorer scorer = new Scorer(Search.of(Term.string("warfarin sodium")), () -> {});
+    assertEquals(14f / 15, scorer.earlierScore(new Slice().set(Term.string("Warfarin sodium"))));
     assertEquals(1, score("warfarin OR aspirin", "Warfarin"));
   }
 

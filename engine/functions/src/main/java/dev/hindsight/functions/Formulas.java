@@ -166,6 +166,7 @@ final class Formulas {
       case "langmatches" -> TagCondition.orElse(relation(in, Strings::languageMatches), arguments);
       case "regex" -> regex(in, arguments);
       case Search.MATCHES -> (Condition) new TextScore(in[0], in[1])::truth;
+      case Search.EARLIER_SCORE -> new TextScore(in[0], in[1])::earlier;
       case Search.SCORE ->
           in.length > 2
               ? (Condition) new TextScore(in[0], in[1])::isExact

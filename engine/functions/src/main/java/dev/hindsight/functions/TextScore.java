@@ -21,6 +21,13 @@ record TextScore(Formula literal, Formula words) implements Formula {
     return score(row) > 0;
   }
 
+  /** See {@link Search#EARLIER_SCORE}. */
+  Term earlier(Row row) {
+    int id = literal.id(row);
+    float score = id == Terms.UNBOUND ? 0 : scorer(row).earlierScore(row.read(id));
+    return Term.of(TermKind.FLOAT, Float.toString(score));
+  }
+
   Boolean isExact(Row row) {
     int id = literal.id(row);
     return id != Terms.UNBOUND && scorer(row).isExact(row.read(id));

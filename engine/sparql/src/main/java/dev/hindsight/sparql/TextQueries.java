@@ -29,7 +29,7 @@ import org.apache.jena.sparql.core.Var;
  * <pre>
  * (?s ?score ?l) text:query (:p "words" 10)   =>   limit 10
  *                                                    order by desc(?score), exact first, ?l, ?s
- *                                                      bind ?score textscore(?l, "words")
+ *                                                      bind ?score textshare(?l, "words")
  *                                                        filter textmatch(?l, "words")
  *                                                          ?s :p ?l
  * </pre>

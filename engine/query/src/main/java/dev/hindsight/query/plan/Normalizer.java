@@ -237,7 +237,7 @@ final class Normalizer {
       }
       case Algebra.Minus(_, var right) -> {
         Variables others = analysis.of(right);
-        if (left.certain().meets(others.certain())) {
+        if (left.certain().meets(others.certain().and(others.possible()))) {
           draft.addTail(
               new Operation.Exists(
                   block(right, context.unjoined()), numbering.variable().slot(), false),

@@ -15,7 +15,7 @@ import java.util.List;
  * <pre>
  * limit 10
  *   order by desc(?score), then the exact name first, then ?l
- *     bind ?score textscore(?l, $1)
+ *     bind ?score textshare(?l, $1)
  *       filter textmatch(?l, $1)       =>   filter textmatch(?l, $1, 10)
  *         ?s :p ?l
  * </pre>

@@ -1,5 +1,8 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.core.Release;
+import dev.hindsight.text.Search;
+import dev.hindsight.algebra.Expression;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Operand;
 import org.jspecify.annotations.Nullable;
@@ -48,10 +51,10 @@ record Site(long stores, @Nullable Operand subject, Slots variables, Subjects su
               && subquery.original() == null
               && subquery.substituted().isEmpty()
               && isOneShard(stores, sources)
-              && canTravel(subquery.body(), Slots.NONE) ->
+              && canTravel(subquery.body(), Slots.NONE, sources) ->
           new Site(stores, null, item.variables().mentioned(), Subjects.ANY);
       case Operation.Walk _, Operation.Union _, Operation.Subquery _
-          when isOneShard(stores, sources) && canTravel(item, certain) ->
+          when isOneShard(stores, sources) && canTravel(item, certain, sources) ->
           new Site(stores, null, item.variables().mentioned(), Subjects.ANY);
       default -> null;
     };
@@ -69,7 +72,7 @@ record Site(long stores, @Nullable Operand subject, Slots variables, Subjects su
     if (!local
         || !variables.containsAll(mentioned.and(possible))
         || !variables.meets(mentioned)
-        || !canTravel(item, certain)
+        || !canTravel(item, certain, sources)
         || item.operation() instanceof Operation.Values
         || item.operation() instanceof Operation.Subquery) {
       return null;
@@ -119,25 +122,27 @@ record Site(long stores, @Nullable Operand subject, Slots variables, Subjects su
         && sources.layout().shardsOf(Long.numberOfTrailingZeros(stores)).size() == 1;
   }
 
-  private static boolean canTravel(Item item, Slots certain) {
+  private static boolean canTravel(Item item, Slots certain, Sources sources) {
     return item.repeatable()
         && switch (item.operation()) {
           case Operation.GraphNames _, Operation.ForEach _, Operation.Search _ -> false;
           case Operation.Values(Algebra.Table _, _) -> false;
+          case Operation.Assign(_, Expression.Call value) when value.function().equals(Search.SCORE) ->
+              sources.catalog().level() >= Release.FOURTH_LEVEL;
           // From no bound end, a walk of no steps starts at every term of every store.
           case Operation.Walk walk
               when walk.closure().reflexive() && !Walks.hasBoundEnd(walk, certain) ->
               false;
-          case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE);
-          case Operation.Subquery subquery -> canTravel(subquery.body(), Slots.NONE);
-          case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE);
+          case Operation.Walk walk -> canTravel(walk.step(), Slots.NONE, sources);
+          case Operation.Subquery subquery -> canTravel(subquery.body(), Slots.NONE, sources);
+          case Operation.Minus minus -> canTravel(minus.right(), Slots.NONE, sources);
           default ->
               item.operation().blocks().stream()
-                  .allMatch(block -> canTravel(block, certain.minus(block.hidden())));
+                  .allMatch(block -> canTravel(block, certain.minus(block.hidden()), sources));
         };
   }
 
-  private static boolean canTravel(Block block, Slots certain) {
-    return block.items().stream().allMatch(item -> canTravel(item, certain));
+  private static boolean canTravel(Block block, Slots certain, Sources sources) {
+    return block.items().stream().allMatch(item -> canTravel(item, certain, sources));
   }
 }

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 /**
  * What a piece of algebra does with variables.
  *
- * @param certain bound in every solution
+ * @param certain bound in every solution, by itself or as the words that a text search is given
  * @param possible bound in some
  * @param mentioned used, also inside expressions and negations, other than as an endpoint
  * @param nodes always bound to a subject or an object of the active graph
@@ -151,11 +151,10 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
                   query.givenDestination() ? search.destination() : null));
         }
         case Algebra.ForEach(int slot, _, var input) -> {
-          // A row with no words matches nothing, so each solution has them.
+          // A row with no words matches nothing, so each solution has them, though it binds none.
           Slots words = Slots.NONE.with(slot);
-          Variables all = of(input).join(bound(words));
-          yield new Variables(
-              all.certain, all.possible, all.mentioned, all.nodes, all.endpoints.plus(words));
+          Variables own = of(input);
+          yield new Variables(own.certain.plus(words), own.possible, own.mentioned, own.nodes, own.endpoints.plus(words));
         }
         case Algebra.Lateral(var left, _) -> of(left).join(added(algebra));
         case Algebra.Join(var inputs) -> {

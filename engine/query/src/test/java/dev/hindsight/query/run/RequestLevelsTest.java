@@ -1,5 +1,11 @@
 package dev.hindsight.query.run;
 
+import java.util.ArrayList;
+import dev.hindsight.text.Search;
+import dev.hindsight.core.Term;
+import dev.hindsight.core.Quad;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.hindsight.query.TestFederation.quad;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
@@ -28,7 +34,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica of release 0.6.0 takes a request with a flag that it does not know for damaged. */
+/** A replica of release 0.6.0 fails a request with a flag or a function that it does not know. */
 class RequestLevelsTest {
   @ParameterizedTest
   @ValueSource(ints = {Release.THIRD_LEVEL, Release.FOURTH_LEVEL})
@@ -64,5 +70,32 @@ class RequestLevelsTest {
           .join();
     }
     assertEquals(Set.of(level == Release.FOURTH_LEVEL), flags);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Release.THIRD_LEVEL, Release.FOURTH_LEVEL})
+  void aScoreIsLeftToStoresOnlyFromLevelFour(int level, @TempDir Path folder) {
+    StringBuffer sent = new StringBuffer();
+    try (TestFederation stores = TestFederation.atSecondLevel(folder, 1)) {
+      stores.insert(
+          0, List.of(new Quad(Term.iri("urn:a"), Term.iri("urn:name"), Term.string("a b"), Term.iri("urn:store:s0"))));
+      Network watched =
+          new ForwardingNetwork(stores) {
+            @Override
+            public CompletableFuture<byte[]> call(
+                String node, Service service, byte[] request, long timeoutMillis) {
+              sent.append(new String(request, ISO_8859_1));
+              return super.call(node, service, request, timeoutMillis);
+            }
+          };
+      for (String limit : List.of("", "1")) {
+        String text = "SELECT * { (?s ?n) <http://jena.apache.org/text#query> (<urn:name> 'a' %s) }";
+        Query asked = stores.query(Queries.parse(text.formatted(limit), null));
+        Query query = asked.replay(stores.catalog().atLevel(level), asked.deadline());
+        assertEquals(1, stores.select(new QueryEngine(watched, Endpoints.NONE), query, new ArrayList<>()).size());
+      }
+    }
+    assertTrue(sent.toString().contains(Search.MATCHES));
+    assertEquals(level == Release.FOURTH_LEVEL, sent.toString().contains(Search.SCORE));
   }
 }

@@ -97,16 +97,19 @@ record MergedTriples(Identity identity, StoredData data, Symbols symbols) {
         ways(subject, true), ways(predicate, data.mayHaveAliasPredicate()), ways(object, true));
   }
 
+  Expression isNoAlias(Operand.Variable id) {
+    Algebra aliases = symbols.table(identity.aliases(), id, symbols.variable());
+    return new Expression.Call("!", List.of(new Expression.Exists(aliases)));
+  }
+
   private List<Way> ways(Operand place, boolean mayBeAlias) {
     if (identity.isEmpty() || !mayBeAlias) {
       return Way.only(place);
     }
     if (place instanceof Operand.Variable least) {
       Operand.Variable alias = symbols.variable();
-      Expression isAlias =
-          new Expression.Exists(symbols.table(identity.aliases(), least, symbols.variable()));
       return List.of(
-          new Way(least, List.of(), List.of(new Expression.Call("!", List.of(isAlias)))),
+          new Way(least, List.of(), List.of(isNoAlias(least))),
           new Way(alias, List.of(symbols.table(identity.aliases(), alias, least)), List.of()));
     }
     List<Term> group = identity.groupOf(symbols.valueOf(place));

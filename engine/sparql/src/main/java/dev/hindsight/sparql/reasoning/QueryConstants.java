@@ -26,7 +26,6 @@ final class QueryConstants {
   private final Symbols symbols;
   private final UnmergedNames names;
   private final Map<Operand, Operand> replaced = new HashMap<>();
-  private final Map<Operand, List<Term>> graphAliases = new HashMap<>();
 
   QueryConstants(Identity identity, Symbols symbols, UnmergedNames names) {
     this.identity = identity;
@@ -66,63 +65,16 @@ final class QueryConstants {
       return table;
     }
     PackedRows rows = new PackedRows();
-    forEachCell(
-        table,
-        (slot, cell) ->
-            rows.add(cell == null || names.useOf(slot) == Use.NAME ? cell : identity.least(cell)));
-    return new Algebra.Table(
-        table.slots(), table.total(), symbols.parameter(rows.toTerm()), table.size());
-  }
-
-  /** Gives each cell with its column's slot. Null is UNDEF. */
-  private void forEachCell(Algebra.Table table, BiConsumer<Integer, @Nullable Term> reader) {
-    int[] at = {0};
+    int[] cells = {0};
     PackedRows.forEachCell(
         symbols.valueOf(table.rows()),
-        cell ->
-            reader.accept(
-                table.slots().get(at[0]++ % table.slots().size()),
-                cell.length() == 0 ? null : cell.toTerm()));
-  }
-
-  /**
-   * For the variable of a GRAPH, the aliases that the query names for it, each followed by the
-   * least of its group. There are none for any other place.
-   */
-  List<Term> aliasesNamedFor(Operand place) {
-    return !names.isGraph(place)
-        ? List.of()
-        : graphAliases.computeIfAbsent(
-            place,
-            _ ->
-                namedFor((Operand.Variable) place).stream()
-                    .filter(identity::isAlias)
-                    .flatMap(alias -> Stream.of(alias, identity.least(alias)))
-                    .toList());
-  }
-
-  private Set<Term> namedFor(Operand.Variable variable) {
-    Set<Term> named = new TreeSet<>();
-    List<Expression> values = new ArrayList<>(names.tiedTo(variable).toList());
-    for (Algebra data : names.tables()) {
-      if (data instanceof Algebra.Values(var slots, var rows) && slots.contains(variable.slot())) {
-        rows.forEach(row -> values.add(row.get(slots.indexOf(variable.slot()))));
-      } else if (data instanceof Algebra.Table table) {
-        forEachCell(
-            table,
-            (slot, cell) -> {
-              if (slot == variable.slot() && cell != null) {
-                named.add(cell);
-              }
-            });
-      }
-    }
-    for (Expression value : values) {
-      if (value instanceof Operand.Constant || value instanceof Operand.Parameter) {
-        named.add(symbols.valueOf((Operand) value));
-      }
-    }
-    return named;
+        cell -> {
+          Use use = names.useOf(table.slots().get(cells[0]++ % table.slots().size()));
+          Term term = cell.length() == 0 ? null : cell.toTerm();
+          rows.add(term == null || use == Use.NAME ? term : identity.least(term));
+        });
+    return new Algebra.Table(
+        table.slots(), table.total(), symbols.parameter(rows.toTerm()), table.size());
   }
 
   /** Whether a call may give an alias that has to be merged. */
@@ -151,15 +103,15 @@ final class QueryConstants {
             .anyMatch(at -> computesAlias(call.arguments().get(at), uses.get(at)));
   }
 
-  /** Extends a pattern's solutions by the least of the group of a call's value. */
-  Algebra bindLeast(Algebra input, Operand.Variable target, Expression.Call call) {
+  /** Extends a pattern's solutions by the least of the group of a value. */
+  Algebra bindLeast(Algebra input, Operand.Variable target, Expression value) {
     Operand.Variable computed = symbols.variable();
     Operand.Variable key = symbols.variable();
     Operand.Variable least = symbols.variable();
     // An unbound key would pair with every alias.
     Algebra keyed =
         new Algebra.Extend(
-            new Algebra.Extend(input, computed.slot(), call),
+            new Algebra.Extend(input, computed.slot(), value),
             key.slot(),
             coalesce(computed, new Operand.Constant(Term.FALSE)));
     return new Algebra.Extend(

@@ -1,5 +1,7 @@
 package dev.hindsight.sparql.reasoning;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -52,6 +54,9 @@ final class ShapeRewriter {
   private final UnmergedNames names;
   private final QueryConstants constants;
 
+  /** See {@link UnmergedNames#graphsChosenIn}, for all that is around the present pattern. */
+  private final Set<Integer> chosenGraphs = new HashSet<>();
+
   /** For the parts of one root. */
   ShapeRewriter(Algebra root, Schema schema, Identity identity, StoredData data, Symbols symbols) {
     this.schema = schema;
@@ -63,7 +68,14 @@ final class ShapeRewriter {
   }
 
   Algebra rewrite(Algebra algebra, Context around) {
-    Context context = around.below(algebra);
+    List<Integer> added = new ArrayList<>(names.graphsChosenIn(algebra));
+    added.removeIf(slot -> !chosenGraphs.add(slot));
+    Algebra rewritten = operator(algebra, around.below(algebra));
+    added.forEach(chosenGraphs::remove);
+    return rewritten;
+  }
+
+  private Algebra operator(Algebra algebra, Context context) {
     return switch (algebra) {
       case Algebra.Triple _, Algebra.Closure _ ->
           join(List.of(algebra), new ArrayList<>(), context);
@@ -71,10 +83,15 @@ final class ShapeRewriter {
       case Algebra.Union(var inputs) ->
           Algebras.union(inputs.stream().map(input -> rewrite(input, context)).toList());
       case Algebra.PathSearch it ->
-          it.with(
-              constants.least(it.source()),
-              constants.least(it.destination()),
-              rewrite(it.edge(), new Context(context.holdsSchema, false, true)));
+          aboutGraphs(
+              it.source(),
+              it.destination(),
+              List.of(),
+              (from, to, _) ->
+                  it.with(
+                      constants.least(from),
+                      constants.least(to),
+                      rewrite(it.edge(), new Context(context.holdsSchema, false, true))));
       case Algebra.Lateral(var left, var right) ->
           new Algebra.Lateral(
               // The right side may draw at random for each repeat.
@@ -216,7 +233,7 @@ final class ShapeRewriter {
     return Algebras.join(rewritten);
   }
 
-  /** Rewrites a triple or a path, with some ends in place of its own. */
+  /** Rewrites a triple, a path or a search, with some ends in place of its own. */
   private interface Between {
     Algebra ends(Operand from, Operand to, List<Expression> conditions);
   }
@@ -227,7 +244,7 @@ final class ShapeRewriter {
    */
   private Algebra aboutGraphs(
       Operand from, Operand to, List<Expression> conditions, Between pattern) {
-    if (constants.aliasesNamedFor(from).isEmpty() && constants.aliasesNamedFor(to).isEmpty()) {
+    if (!isChosenGraph(from) && !isChosenGraph(to)) {
       return pattern.ends(from, to, conditions);
     }
     return orLeast(
@@ -239,14 +256,19 @@ final class ShapeRewriter {
   }
 
   private Algebra orLeast(Operand end, Function<Operand, Algebra> pattern) {
-    List<Term> aliases = constants.aliasesNamedFor(end);
-    if (aliases.isEmpty()) {
+    if (!isChosenGraph(end)) {
       return pattern.apply(end);
     }
     Operand.Variable least = symbols.variable();
-    Algebra pairs = symbols.table(aliases, (Operand.Variable) end, least);
+    Algebra pairs = symbols.table(identity.aliases(), (Operand.Variable) end, least);
     return Algebras.union(
-        List.of(pattern.apply(end), Algebras.join(List.of(pairs, pattern.apply(least)))));
+        List.of(
+            Algebras.filter(pattern.apply(end), List.of(stored.isNoAlias((Operand.Variable) end))),
+            Algebras.join(List.of(pairs, pattern.apply(least)))));
+  }
+
+  private boolean isChosenGraph(Expression value) {
+    return value instanceof Operand.Variable(int slot) && chosenGraphs.contains(slot);
   }
 
   /** A condition on its variables alone moves into each branch, where an index may serve it. */
@@ -266,6 +288,7 @@ final class ShapeRewriter {
                         && !it.hasExists()
                         && !constants.computesAlias(it, Use.OTHER))
             .filter(it -> it.slots().findAny().isPresent())
+            .filter(it -> it.slots().noneMatch(chosenGraphs::contains))
             .filter(it -> it.slots().allMatch(slot -> mentions(triple, slot)))
             .toList();
     conditions.removeAll(own);
@@ -403,6 +426,7 @@ final class ShapeRewriter {
 
     Expression value(Expression expression, Use use) {
       return switch (expression) {
+        case Operand graph when use == Use.ID && isChosenGraph(graph) -> least(graph);
         case Operand operand -> constants.least(operand, use);
         case Expression.Exists(Algebra inner) ->
             new Expression.Exists(rewrite(inner, new Context(context.holdsSchema, true, true)));
@@ -413,15 +437,16 @@ final class ShapeRewriter {
             arguments.add(value(written.arguments().get(at), uses.get(at)));
           }
           Expression.Call call = new Expression.Call(written.function(), List.copyOf(arguments));
-          if (!constants.mayComputeAlias(call, use)) {
-            yield call;
-          }
-          Operand.Variable least = symbols.variable();
-          pattern = constants.bindLeast(pattern, least, call);
-          isExtended = true;
-          yield least;
+          yield constants.mayComputeAlias(call, use) ? least(call) : call;
         }
       };
+    }
+
+    private Expression least(Expression value) {
+      Operand.Variable least = symbols.variable();
+      pattern = constants.bindLeast(pattern, least, value);
+      isExtended = true;
+      return least;
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.hindsight.sparql.reasoning;
 
+import java.util.stream.Collectors;
+import java.util.IdentityHashMap;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -49,7 +51,7 @@ final class UnmergedNames {
   private final Set<Expression> graphs = new HashSet<>();
   private final Set<Expression> ids = new HashSet<>();
   private final Set<Expression> names = new HashSet<>();
-  private final List<Algebra> tables = new ArrayList<>();
+  private final Map<Algebra, Set<Integer>> assigned = new IdentityHashMap<>();
 
   /** Knows of no names, for a query in which nothing is merged. */
   UnmergedNames() {}
@@ -77,7 +79,6 @@ final class UnmergedNames {
           }
         }
       }
-      case Algebra.Values _, Algebra.Table _ -> tables.add(part);
       default -> {}
     }
     part.expressions().forEach(this::read);
@@ -175,26 +176,62 @@ final class UnmergedNames {
   }
 
   private Use useOf(List<Expression> compared) {
-    if (compared.stream().anyMatch(it -> it instanceof Operand.Variable && names.contains(it))) {
-      return Use.NAME;
+    if (compared.stream().anyMatch(ids::contains)) {
+      return Use.ID;
     }
-    return compared.stream().anyMatch(ids::contains)
-        ? Use.ID
-        : compared.contains(DATATYPE) ? Use.NAME : Use.OTHER;
+    return compared.stream().anyMatch(it -> !isFixed(it) && names.contains(it)) ? Use.NAME : Use.OTHER;
   }
 
-  /** Whether it is the variable of a GRAPH. */
-  boolean isGraph(Operand place) {
-    return place instanceof Operand.Variable && graphs.contains(place);
+  private static boolean isFixed(Expression value) {
+    return value instanceof Operand.Constant || value instanceof Operand.Parameter;
   }
 
-  /** What is assigned to a variable or compared with it. */
-  Stream<Expression> tiedTo(Operand variable) {
-    return ties.getOrDefault(variable, List.of()).stream().flatMap(Collection::stream);
+  /**
+   * The variables of GRAPHs whose values the query itself chooses in each of a pattern's solutions.
+   * They may be aliases, which must be merged wherever they meet the data's ids.
+   */
+  Set<Integer> graphsChosenIn(Algebra pattern) {
+    if (graphs.isEmpty()) {
+      return Set.of();
+    }
+    Set<Integer> chosen = assigned.get(pattern);
+    if (chosen == null) {
+      chosen =
+          chosenIn(pattern)
+              .filter(slot -> graphs.contains(new Operand.Variable(slot)))
+              .collect(Collectors.toUnmodifiableSet());
+      assigned.put(pattern, chosen);
+    }
+    return chosen;
   }
 
-  /** The query's inline data. */
-  List<Algebra> tables() {
-    return tables;
+  private Stream<Integer> chosenIn(Algebra pattern) {
+    List<Algebra> operands = pattern.operands();
+    Stream<Integer> ofFirst = operands.stream().limit(1).flatMap(it -> graphsChosenIn(it).stream());
+    return switch (pattern) {
+      case Algebra.Values it -> it.slots().stream();
+      case Algebra.Table it -> it.slots().stream();
+      case Algebra.Extend it -> Stream.concat(ofFirst, Stream.of(it.slot()));
+      case Algebra.Filter it -> Stream.concat(ofFirst, it.conditions().stream().flatMap(UnmergedNames::chosenBy));
+      case Algebra.Join _ -> operands.stream().flatMap(it -> graphsChosenIn(it).stream());
+      case Algebra.Union _ ->
+          ofFirst.filter(slot -> operands.stream().allMatch(it -> graphsChosenIn(it).contains(slot)));
+      default -> ofFirst;
+    };
+  }
+
+  /** The variable that a condition keeps to some constants, if any. */
+  private static Stream<Integer> chosenBy(Expression condition) {
+    if (!(condition instanceof Expression.Call(String function, var arguments))) {
+      return Stream.empty();
+    }
+    if (function.equals("||")) {
+      return chosenBy(arguments.getFirst())
+          .filter(slot -> arguments.stream().allMatch(it -> chosenBy(it).anyMatch(slot::equals)));
+    }
+    List<Expression> free = arguments.stream().filter(it -> !isFixed(it)).toList();
+    return Set.of("=", "sameterm", "in").contains(function) && free.size() == 1
+        ? sourcesOf(free).stream().flatMapToInt(Expression::slots).boxed()
+        : Stream.empty();
   }
 }

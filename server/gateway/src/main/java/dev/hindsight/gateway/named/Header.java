@@ -1,5 +1,10 @@
 package dev.hindsight.gateway.named;
 
+import java.math.BigInteger;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -109,13 +114,47 @@ record Header(
   private static Header read(String yaml) {
     try {
       Header header =
-          yaml.isBlank() ? null : MAPPER.treeToValue(YamlTexts.read(yaml), Header.class);
+          yaml.isBlank() ? null : MAPPER.treeToValue(typed(YamlTexts.read(yaml)), Header.class);
       return header == null ? NONE : header;
     } catch (JsonProcessingException wrong) {
       throw refusal(explain(wrong));
     } catch (YAMLException wrong) {
       throw refusal(": " + String.valueOf(wrong.getMessage()).replaceAll("\\s+", " "));
     }
+  }
+
+  /** Respells the values that are no texts, since YAML has more ways to write them than JSON. */
+  private static JsonNode typed(JsonNode header) {
+    for (JsonNode each : header.path("parameters")) {
+      if (each instanceof ObjectNode declaration) {
+        respell(declaration, "list", Header::truth);
+        respell(declaration, "minimum", Header::number);
+        respell(declaration, "maximum", Header::number);
+      }
+    }
+    return header;
+  }
+
+  private static void respell(ObjectNode object, String key, UnaryOperator<String> spelling) {
+    if (object.path(key).isTextual()) {
+      object.put(key, spelling.apply(object.path(key).asText()));
+    }
+  }
+
+  private static String truth(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "y", "on", "1" -> "true";
+      case "false", "no", "n", "off", "0" -> "false";
+      default -> text;
+    };
+  }
+
+  private static String number(String text) {
+    String digits = text.replace("_", "");
+    boolean isHex = digits.matches("[+-]?0x\\p{XDigit}+");
+    return isHex || digits.matches("[+-]?0b[01]+")
+        ? new BigInteger(digits.replaceFirst("0[xb]", ""), isHex ? 16 : 2).toString()
+        : digits;
   }
 
   private static HindsightException refusal(String problem) {

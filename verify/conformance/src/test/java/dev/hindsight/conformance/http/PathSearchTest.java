@@ -130,6 +130,17 @@ class PathSearchTest extends OnSmallCluster {
         "?s { WORDS { FIND BIND(UUID() AS ?u) } } | d",
         "?s { :d :name ?w . (?s ?score ?w) text:query (:name ?w) } | d",
         "?w { WORDS { SELECT ?w { VALUES ?t { 'dee' 'dee dum' } BIND(STR(?t) AS ?w) FIND } ORDER BY DESC(?w) LIMIT 1 } } |",
+        "?s { WORDS OPTIONAL { :a :q ?x OPTIONAL { FIND } } FILTER(BOUND(?s)) } | d",
+        "?s { WORDS GRAPH ?g { :c :p ?x OPTIONAL { FIND } } FILTER(BOUND(?s)) } | d",
+        "?w { WORDS OPTIONAL { :c :p ?s MINUS { FIND } } FILTER(BOUND(?s)) } | none",
+        "?s { WORDS { :c :p ?s FILTER EXISTS { FIND } } UNION { ?s a :None } } | d",
+        "?s { :c :p ?x OPTIONAL { FIND } } VALUES ?w { 'dee' } | d",
+        "?s { :c :p ?s FILTER EXISTS { FIND } } VALUES ?w { 'dee' } | d",
+        "?s { VALUES ?t { 'DEE' } BIND(LCASE(?t) AS ?w) { FIND FILTER(STRLEN(?w) = 3) } } | d",
+        "?to { [] :p ?to { SELECT ?to { VALUES ?x { :a } PATHS } ORDER BY ?to LIMIT 1 } } | b",
+        "?to { [] :p ?to { SELECT ?to { FROM_A } ORDER BY ?to LIMIT 1 } } | b",
+        "?to { VALUES ?to { :b :c } MINUS { SELECT ?to { FROM_A } ORDER BY ?to LIMIT 1 } } | c",
+        "?to { ?x :q :c . [] :p ?to { SELECT ?x ?to { PATHS } ORDER BY ?to LIMIT 1 } } | b",
         "?g ?s { GRAPH ?g { WORDS FIND ?s :p* :d } } | store:b,d",
         "?g ?to { GRAPH ?g { ?x :p* :d PATHS } } | store:b,d store:b,d",
         "?g ?to { GRAPH ?g { ?x :p* :d { PATHS } UNION { PATHS FILTER(false) } } } | store:b,d store:b,d",
@@ -144,6 +155,7 @@ class PathSearchTest extends OnSmallCluster {
                     search(
                         "distance",
                         "path:sourceNode ?x ; path:destinationNode ?to ; path:startNode ?a ; path:endNode ?b . ?a :p|:q ?b"))
+                .replace("FROM_A", search("distance", "path:sourceNode :a ; path:destinationNode ?to"))
                 .replace("WORDS", "VALUES ?w { 'dee' 'none' }")
                 .replace("FIND", "?s text:query (:name ?w) .");
     for (String options : List.of("&copies=off", "&planner=baseline", "", "", "")) {

@@ -303,6 +303,7 @@ class ReasoningTest extends OnSmallCluster {
         "GRAPH store:b { :drug :dose ?dose } BIND(store:b AS ?g) |",
         "{ SELECT (MAX(?x) AS ?g) { GRAPH ?x { :drug :dose [] } } } DOSE FILTER(?g = store:b) |",
         "VALUES ?g { store:b } DOSE ?g :from :trial |",
+        "DOSE ?g :from :trial FILTER(?g IN (store:b, :none)) |",
         "DOSE | &$g=%3Curn:store:b%3E",
         "DOSE ?g :from :trial | &$g=%3Curn:store:b%3E"
       })
@@ -342,6 +343,29 @@ class ReasoningTest extends OnSmallCluster {
           List.of("aspirin"),
           rows(client.get(target("SELECT ?d { ?d :dose ?o " + test + " }", parameters))));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BIND(IRI(CONCAT('urn:', 'd2')) AS ?k) ?k :name ?n",
+        "VALUES ?j { :d2 } BIND(?j AS ?k) ?k :name ?n",
+        "VALUES ?k { :d2 } BIND(?k AS ?s) ?s :name ?n",
+        "VALUES ?k { :d2 } ?s :name ?n FILTER(?s = ?k)",
+        "VALUES ?k { :d2 } OPTIONAL { ?s :name ?n FILTER(?s = ?k) }",
+        "VALUES ?k { :none } ?s :name ?n FILTER(?s IN (:d2, ?k))",
+        "VALUES ?k { :d2 } ?k :name* ?n FILTER(?n != :d1)",
+        "?k :name ?n",
+        "?k :name ?n FILTER(?k IN (:d1, :none))",
+        "{ VALUES ?k { :d2 } FILTER(false) } UNION { ?k :name ?n }",
+        "VALUES ?k { :d2 } SERVICE path:search { [] path:findPath path:distance ; path:sourceNode ?k ; path:destinationNode ?n }"
+      })
+  void anIdIsMergedThoughItsVariableAlsoNamesAGraph(String where) {
+    insert("a", ":d2 :name 'two'");
+    insert("b", ":d2 owl:sameAs :d1");
+    String query =
+        "PREFIX path: <http://www.ontotext.com/path#> SELECT ?n { %s OPTIONAL { GRAPH ?k { [] :note [] } } }";
+    assertEquals(List.of("two"), rows(client.get(target(query.formatted(where), BOTH))));
   }
 
   /** Each mentions two linked ids, X and Y, where the parser takes repeated terms only once. */
