@@ -1,10 +1,10 @@
 package dev.hindsight.query.plan;
 
+import dev.hindsight.algebra.Algebra;
+import dev.hindsight.algebra.Expression;
+import dev.hindsight.algebra.Operand;
 import dev.hindsight.core.Release;
 import dev.hindsight.text.Search;
-import dev.hindsight.algebra.Expression;
-import dev.hindsight.algebra.Algebra;
-import dev.hindsight.algebra.Operand;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -127,7 +127,8 @@ record Site(long stores, @Nullable Operand subject, Slots variables, Subjects su
         && switch (item.operation()) {
           case Operation.GraphNames _, Operation.ForEach _, Operation.Search _ -> false;
           case Operation.Values(Algebra.Table _, _) -> false;
-          case Operation.Assign(_, Expression.Call value) when value.function().equals(Search.SCORE) ->
+          case Operation.Assign(_, Expression.Call value)
+              when value.function().equals(Search.SCORE) ->
               sources.catalog().level() >= Release.FOURTH_LEVEL;
           // From no bound end, a walk of no steps starts at every term of every store.
           case Operation.Walk walk

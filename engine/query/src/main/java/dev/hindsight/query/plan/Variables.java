@@ -154,7 +154,12 @@ record Variables(Slots certain, Slots possible, Slots mentioned, Slots nodes, Sl
           // A row with no words matches nothing, so each solution has them, though it binds none.
           Slots words = Slots.NONE.with(slot);
           Variables own = of(input);
-          yield new Variables(own.certain.plus(words), own.possible, own.mentioned, own.nodes, own.endpoints.plus(words));
+          yield new Variables(
+              own.certain.plus(words),
+              own.possible,
+              own.mentioned,
+              own.nodes,
+              own.endpoints.plus(words));
         }
         case Algebra.Lateral(var left, _) -> of(left).join(added(algebra));
         case Algebra.Join(var inputs) -> {

@@ -1,17 +1,15 @@
 package dev.hindsight.query.run;
 
-import java.util.ArrayList;
-import dev.hindsight.text.Search;
-import dev.hindsight.core.Term;
-import dev.hindsight.core.Quad;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.hindsight.query.TestFederation.quad;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.Quad;
 import dev.hindsight.core.Release;
+import dev.hindsight.core.Term;
 import dev.hindsight.operators.fragment.FragmentRequests.Header;
 import dev.hindsight.query.Endpoints;
 import dev.hindsight.query.Query;
@@ -21,15 +19,19 @@ import dev.hindsight.query.plan.Estimates;
 import dev.hindsight.query.plan.Optimizer;
 import dev.hindsight.query.plan.QueryBlocks;
 import dev.hindsight.sparql.Queries;
+import dev.hindsight.text.Search;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,24 +77,36 @@ class RequestLevelsTest {
   @ParameterizedTest
   @ValueSource(ints = {Release.THIRD_LEVEL, Release.FOURTH_LEVEL})
   void aScoreIsLeftToStoresOnlyFromLevelFour(int level, @TempDir Path folder) {
-    StringBuffer sent = new StringBuffer();
+    Queue<String> sent = new ConcurrentLinkedQueue<>();
     try (TestFederation stores = TestFederation.atSecondLevel(folder, 1)) {
       stores.insert(
-          0, List.of(new Quad(Term.iri("urn:a"), Term.iri("urn:name"), Term.string("a b"), Term.iri("urn:store:s0"))));
+          0,
+          List.of(
+              new Quad(
+                  Term.iri("urn:a"),
+                  Term.iri("urn:name"),
+                  Term.string("a b"),
+                  Term.iri("urn:store:s0"))));
       Network watched =
           new ForwardingNetwork(stores) {
             @Override
             public CompletableFuture<byte[]> call(
                 String node, Service service, byte[] request, long timeoutMillis) {
-              sent.append(new String(request, ISO_8859_1));
+              sent.add(new String(request, ISO_8859_1));
               return super.call(node, service, request, timeoutMillis);
             }
           };
       for (String limit : List.of("", "1")) {
-        String text = "SELECT * { (?s ?n) <http://jena.apache.org/text#query> (<urn:name> 'a' %s) }";
-        Query asked = stores.query(Queries.parse(text.formatted(limit), null));
+        String text =
+            "SELECT * { (?s ?n) <http://jena.apache.org/text#query> (<urn:name> 'a' %s) }"
+                .formatted(limit);
+        Query asked = stores.query(Queries.parse(text, null));
         Query query = asked.replay(stores.catalog().atLevel(level), asked.deadline());
-        assertEquals(1, stores.select(new QueryEngine(watched, Endpoints.NONE), query, new ArrayList<>()).size());
+        assertEquals(
+            1,
+            stores
+                .select(new QueryEngine(watched, Endpoints.NONE), query, new ArrayList<>())
+                .size());
       }
     }
     assertTrue(sent.toString().contains(Search.MATCHES));

@@ -6,16 +6,10 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.PackedRows;
 import dev.hindsight.core.Term;
 import dev.hindsight.sparql.reasoning.UnmergedNames.Use;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each IRI that a query names or computes for the least of its group, unless it serves as an

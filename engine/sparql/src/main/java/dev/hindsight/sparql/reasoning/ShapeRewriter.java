@@ -1,7 +1,5 @@
 package dev.hindsight.sparql.reasoning;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -9,11 +7,12 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.Volatility;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
-import dev.hindsight.core.Term;
 import dev.hindsight.sparql.reasoning.UnmergedNames.Use;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;

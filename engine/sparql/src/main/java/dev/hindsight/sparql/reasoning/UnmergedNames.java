@@ -1,7 +1,5 @@
 package dev.hindsight.sparql.reasoning;
 
-import java.util.stream.Collectors;
-import java.util.IdentityHashMap;
 import dev.hindsight.algebra.Aggregate;
 import dev.hindsight.algebra.Algebra;
 import dev.hindsight.algebra.Expression;
@@ -9,14 +7,15 @@ import dev.hindsight.algebra.Operand;
 import dev.hindsight.algebra.PathQuery;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +50,7 @@ final class UnmergedNames {
   private final Set<Expression> graphs = new HashSet<>();
   private final Set<Expression> ids = new HashSet<>();
   private final Set<Expression> names = new HashSet<>();
-  private final Map<Algebra, Set<Integer>> assigned = new IdentityHashMap<>();
+  private final IdentityHashMap<Algebra, Set<Integer>> assigned = new IdentityHashMap<>();
 
   /** Knows of no names, for a query in which nothing is merged. */
   UnmergedNames() {}
@@ -179,7 +178,9 @@ final class UnmergedNames {
     if (compared.stream().anyMatch(ids::contains)) {
       return Use.ID;
     }
-    return compared.stream().anyMatch(it -> !isFixed(it) && names.contains(it)) ? Use.NAME : Use.OTHER;
+    return compared.stream().anyMatch(it -> !isFixed(it) && names.contains(it))
+        ? Use.NAME
+        : Use.OTHER;
   }
 
   private static boolean isFixed(Expression value) {
@@ -212,10 +213,12 @@ final class UnmergedNames {
       case Algebra.Values it -> it.slots().stream();
       case Algebra.Table it -> it.slots().stream();
       case Algebra.Extend it -> Stream.concat(ofFirst, Stream.of(it.slot()));
-      case Algebra.Filter it -> Stream.concat(ofFirst, it.conditions().stream().flatMap(UnmergedNames::chosenBy));
+      case Algebra.Filter it ->
+          Stream.concat(ofFirst, it.conditions().stream().flatMap(UnmergedNames::chosenBy));
       case Algebra.Join _ -> operands.stream().flatMap(it -> graphsChosenIn(it).stream());
       case Algebra.Union _ ->
-          ofFirst.filter(slot -> operands.stream().allMatch(it -> graphsChosenIn(it).contains(slot)));
+          ofFirst.filter(
+              slot -> operands.stream().allMatch(it -> graphsChosenIn(it).contains(slot)));
       default -> ofFirst;
     };
   }

@@ -157,6 +157,7 @@ public final class Definitions {
                   && headIn(before).owner.equals(holder)) {
                 return before;
               }
+              NamedQuery.requireReadable(text, catalog.level());
               String value = valueOf(text, holder);
               requireRoom(catalog, name, text);
               return value;

@@ -1,25 +1,25 @@
 package dev.hindsight.gateway.named;
 
-import java.math.BigInteger;
-import java.util.Locale;
-import java.util.function.UnaryOperator;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -87,15 +87,28 @@ record Header(
 
   /** From all lines that begin with the mark, wherever they stand. */
   static Header of(String text) {
-    int end = endOfComments(text);
-    StringBuilder yaml = new StringBuilder(leading(text));
-    Matcher later = LATER.matcher(text).region(end, text.length());
+    return read(leading(text) + later(text));
+  }
+
+  /** Whether release 0.6.0 reads a valid header as this one does. */
+  static boolean isOfThirdLevel(String text) {
+    String yaml = leading(text);
+    return later(text).isBlank()
+        && !YamlTexts.hasAlias(yaml)
+        && Stream.of("minimum", "maximum")
+            .flatMap(bound -> YamlTexts.read(yaml).findValuesAsText(bound).stream())
+            .noneMatch(bound -> bound.matches("[+-]?0[0-9_]+"));
+  }
+
+  private static String later(String text) {
+    StringBuilder yaml = new StringBuilder();
+    Matcher later = LATER.matcher(text).region(endOfComments(text), text.length());
     while (later.find()) {
       if (later.group(1) != null) {
         yaml.append('\n').append(later.group(1).substring(MARK.length()));
       }
     }
-    return read(yaml.toString());
+    return yaml.toString();
   }
 
   /** From the lines before the query's first token alone, as release 0.6.0 read it. */
@@ -143,8 +156,8 @@ record Header(
 
   private static String truth(String text) {
     return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true", "yes", "y", "on", "1" -> "true";
-      case "false", "no", "n", "off", "0" -> "false";
+      case "true", "yes", "on", "1" -> "true";
+      case "false", "no", "off", "0" -> "false";
       default -> text;
     };
   }

@@ -3,6 +3,7 @@ package dev.hindsight.gateway.named;
 import dev.hindsight.core.Budget;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.core.Term;
 import dev.hindsight.sparql.ParameterizedQuery;
 import dev.hindsight.sparql.Queries;
@@ -81,6 +82,16 @@ public final class NamedQuery {
     if (flaw != null && !isCallable) {
       throw new HindsightException(
           flaw.code(), "the query must be corrected and stored again: " + flaw.getMessage());
+    }
+  }
+
+  /** Refuses a checked text that a gateway of the cluster's level may misread, or fail to list. */
+  public static void requireReadable(String text, int level) {
+    if (level < Release.FOURTH_LEVEL && !Header.isOfThirdLevel(text)) {
+      throw new HindsightException(
+          ErrorCode.UNSUPPORTED,
+          "YAML aliases, bounds with a leading zero, and #+ lines after the query's first word need level 4;"
+              + " write the header without them, or finish the upgrade with 'hindsight cluster upgrade --finish'");
     }
   }
 

@@ -5,8 +5,10 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.StringReader;
+import java.util.stream.StreamSupport;
 import org.yaml.snakeyaml.Yaml;
 import org.yaml.snakeyaml.error.YAMLException;
+import org.yaml.snakeyaml.events.AliasEvent;
 import org.yaml.snakeyaml.nodes.MappingNode;
 import org.yaml.snakeyaml.nodes.Node;
 import org.yaml.snakeyaml.nodes.NodeTuple;
@@ -34,6 +36,12 @@ final class YamlTexts {
   static JsonNode read(String yaml) {
     Node root = new Yaml().compose(new StringReader(yaml));
     return root == null ? NODES.nullNode() : new YamlTexts().tree(root, 0);
+  }
+
+  /** For YAML that is well formed. */
+  static boolean hasAlias(String yaml) {
+    return StreamSupport.stream(new Yaml().parse(new StringReader(yaml)).spliterator(), false)
+        .anyMatch(AliasEvent.class::isInstance);
   }
 
   private JsonNode tree(Node node, int depth) {

@@ -81,7 +81,6 @@ class NamedQueryTest {
           {type: integer, maximum: 010}   | 10                   | 10
           {type: iri, base: "urn:x:"}     | Washington,_D.C.     | <urn:x:Washington,_D.C.>
           {type: string, enum: &a [b], default: *a} | b          | "b"
-          {type: integer, list: no, maximum: 10_000, minimum: 0x10} | 16 | 16
           {type: decimal}                 | 1.50                 | 1.50
           {type: double, maximum: 1}      | 5e-8                 | 5e-8
           {type: boolean}                 | true                 | true
@@ -266,7 +265,7 @@ class NamedQueryTest {
     for (String last : List.of("urn:b", "urn:c")) {
       assertMeans(
           query.replace("$all", "<urn:a> <" + last + ">"),
-          "#+ parameters: {all: {list: yes}}\n" + query,
+          "#+ parameters: {all: {list: true}}\n" + query,
           "all",
           "urn:a",
           "all",

@@ -155,7 +155,8 @@ class PathSearchTest extends OnSmallCluster {
                     search(
                         "distance",
                         "path:sourceNode ?x ; path:destinationNode ?to ; path:startNode ?a ; path:endNode ?b . ?a :p|:q ?b"))
-                .replace("FROM_A", search("distance", "path:sourceNode :a ; path:destinationNode ?to"))
+                .replace(
+                    "FROM_A", search("distance", "path:sourceNode :a ; path:destinationNode ?to"))
                 .replace("WORDS", "VALUES ?w { 'dee' 'none' }")
                 .replace("FIND", "?s text:query (:name ?w) .");
     for (String options : List.of("&copies=off", "&planner=baseline", "", "", "")) {

@@ -364,8 +364,9 @@ class ReasoningTest extends OnSmallCluster {
     insert("a", ":d2 :name 'two'");
     insert("b", ":d2 owl:sameAs :d1");
     String query =
-        "PREFIX path: <http://www.ontotext.com/path#> SELECT ?n { %s OPTIONAL { GRAPH ?k { [] :note [] } } }";
-    assertEquals(List.of("two"), rows(client.get(target(query.formatted(where), BOTH))));
+        "PREFIX path: <http://www.ontotext.com/path#> SELECT ?n { %s OPTIONAL { GRAPH ?k { [] :note [] } } }"
+            .formatted(where);
+    assertEquals(List.of("two"), rows(client.get(target(query, BOTH))));
   }
 
   /** Each mentions two linked ids, X and Y, where the parser takes repeated terms only once. */
