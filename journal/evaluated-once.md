@@ -24,3 +24,9 @@ The id is a blank node, and is made only if the right side draws outside its sub
 ## Copies
 
 A pattern is planned twice for each outer variable that may be unbound. Sharing the blocks of a subquery between the copies was rejected, since stores are chosen for each item, from what is around it. Each copy keeps its blocks, and the builder gives all that have the same keys the first one's operator.
+
+## What the fixes of this round cost
+
+The heavy workload, at 1 million edges and 2,000 draws on three cores of a busy machine, took 4.9 ms of CPU a query on release 0.6.0 and 3.6 ms with all fixes of the planner, operators and views. Each is one run of 25 s, with no wrong answer, so it shows only that no large cost came; the difference is taken for noise. The fixes were not measured apart.
+
+A `LATERAL` with a draw in an `OPTIONAL` took 0.7 to 1.7 s for 100,000 rows, on cores that were running tests too. A tester measured 0.1 s on 0.6.0, which shared the draws. A subquery with `GROUP_CONCAT` in a `LATERAL` after an `OPTIONAL` groups its whole predicate: 0.27 s for 200,000 triples, where it took 0.01.
