@@ -74,12 +74,16 @@ class HighWaterScenesTest extends Scene {
     assertTrue(isExecuted(request));
   }
 
-  @Test
-  void aGatewayDoesNotVouchForLessThanItHasJustRead() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGatewayDoesNotVouchForLessThanItHasJustRead(boolean crashes) {
     begin("a b c");
     kill("bc");
     waive("BC");
     assertTrue(cluster.await(cluster.clients.snapshot(GATEWAY)).isPresent());
+    if (crashes) {
+      start(GATEWAY);
+    }
     kill("a");
     wipe("pqr");
     cluster.putBack(cluster.emptyLedger());

@@ -50,6 +50,9 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
   /** Whether this process's last save has succeeded. */
   private volatile boolean fileIsSound;
 
+  /** The last history that a snapshot has waited for, or that the file named. */
+  private volatile long notedHistory;
+
   private volatile boolean closed;
   private volatile long registeredEra;
   private volatile @Nullable LedgerClient followed;
@@ -65,6 +68,7 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
     this.home = home;
     this.disk = disk;
     report = FORMAT.readIfIntact(file).map(GatewayReport::decode).orElse(GatewayReport.NONE);
+    notedHistory = report.mark().history();
   }
 
   /** Goes on until it is closed. */
@@ -92,6 +96,17 @@ public final class GatewayWitness implements Network.Handler, AutoCloseable {
     LedgerClient ledger = followed;
     Catalog latest = ledger == null ? null : ledger.latest();
     return latest != null && latest.level() >= Release.SECOND_LEVEL ? latest : null;
+  }
+
+  /**
+   * A snapshot is used only once this has completed, so that no crash makes the gateway vouch for a
+   * history which a forced start has replaced. It waits once for each such start, and never fails.
+   */
+  CompletableFuture<?> record(Catalog snapshot) {
+    long history = snapshot.timeline().name();
+    return history == notedHistory || snapshot.level() < Release.SECOND_LEVEL
+        ? CompletableFuture.completedFuture(null)
+        : raise(HighWaterMark.of(snapshot)).thenRun(() -> notedHistory = history);
   }
 
   /** A write is acknowledged only once this has completed. It never fails. */

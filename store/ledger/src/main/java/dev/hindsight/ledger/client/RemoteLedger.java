@@ -85,6 +85,7 @@ public final class RemoteLedger implements LedgerClient {
     MemberCalls readers = new MemberCalls(network, members);
     this.relays = new Relays(network, new Scheduler.Loop(LoopTimers.current()), relays);
     snapshots = new Snapshots(readers, followed, this.relays, Pacer.newReaderId(false));
+    snapshots.recordWith(witness);
     Scheduler home =
         new Scheduler.Loop(requireNonNullElse(network.sideLoop(), LoopTimers.current()));
     recent = new RecentSnapshot(home, this::snapshot, snapshots::returned);

@@ -88,6 +88,8 @@ public final class Snapshots {
   private volatile @Nullable Catalog returned;
   private volatile Runnable onFed = () -> {};
 
+  private volatile @Nullable GatewayWitness witness;
+
   public Snapshots(MemberCalls members, FollowedCatalog followed, Relays relays, long readerId) {
     this.members = members;
     Scheduler home =
@@ -125,6 +127,11 @@ public final class Snapshots {
   /** The task runs whenever blocks have come apart from a round. */
   public void onFed(Runnable task) {
     onFed = task;
+  }
+
+  /** Has a witness record each round's catalog before any caller gets it. */
+  void recordWith(@Nullable GatewayWitness gateways) {
+    witness = gateways;
   }
 
   /** What the members last offered. */
@@ -278,7 +285,7 @@ public final class Snapshots {
               if (failure == null) {
                 roundTime.add(Time.nanos() - began);
                 terms = result.terms();
-                succeed(home, own, result.catalog());
+                succeedOnceRecorded(home, own, result.catalog());
               } else {
                 finish(
                     home,
@@ -286,6 +293,16 @@ public final class Snapshots {
                     caller -> caller.completeExceptionally(failure));
               }
             });
+  }
+
+  private void succeedOnceRecorded(ScheduledExecutorService home, Round own, Catalog catalog) {
+    GatewayWitness recorder = witness;
+    CompletableFuture<?> recorded = recorder == null ? null : recorder.record(catalog);
+    if (recorded == null || recorded.isDone()) {
+      succeed(home, own, catalog);
+    } else {
+      recorded.thenRun(() -> LoopTimers.run(home, () -> succeed(home, own, catalog)));
+    }
   }
 
   private void succeed(ScheduledExecutorService home, Round own, Catalog catalog) {

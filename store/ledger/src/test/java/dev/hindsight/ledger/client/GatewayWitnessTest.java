@@ -22,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GatewayWitnessTest {
 
@@ -63,6 +64,33 @@ class GatewayWitnessTest {
 
     assertEquals(writeThrough(witness), versionOnDisk());
     assertEquals(writeThrough(witness), versionOnDisk());
+  }
+
+  @Test
+  void soIsAForcedStartBeforeAQuerySeesIt() throws IOException {
+    ledger.forceAStart();
+    TestLedger.await(
+        () ->
+            ledger
+                .client
+                .snapshot()
+                .handle((now, _) -> now != null && now.timeline().name() != 0)
+                .join());
+    try (LedgerClient reader =
+        RemoteLedger.connect(network, ledger.names, List.of(), open(Runnable::run))) {
+      assertEquals(reader.snapshot().join().version(), versionOnDisk());
+    }
+  }
+
+  /** That would take a sync in every round that brings a write. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void soIsAnotherGatewaysWriteBeforeAQuerySeesIt() throws IOException {
+    ledger.write(1);
+    try (LedgerClient reader =
+        RemoteLedger.connect(network, ledger.names, List.of(), open(Runnable::run))) {
+      assertEquals(reader.snapshot().join().version(), versionOnDisk());
+    }
   }
 
   @Test

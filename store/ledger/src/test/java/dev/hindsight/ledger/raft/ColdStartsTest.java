@@ -15,7 +15,6 @@ import dev.hindsight.ledger.Writes;
 import dev.hindsight.ledger.client.RemoteLedger;
 import dev.hindsight.ledger.protocol.LedgerRequest;
 import dev.hindsight.ledger.protocol.Limits;
-import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.ledger.relay.Relay;
 import dev.hindsight.wire.Fiber;
 import java.io.IOException;
@@ -82,7 +81,7 @@ class ColdStartsTest {
     var layout = ledger.client.layout(known, Limits.MAX_WAIT_MILLIS);
     ledger.write(1);
 
-    forceAStart();
+    ledger.forceAStart();
 
     assertTrue(Fiber.await(layout).epoch() > known);
   }
@@ -176,20 +175,12 @@ class ColdStartsTest {
     ledger.start("l4");
     if (forced) {
       ledger.networks.heal();
-      forceAStart();
+      ledger.forceAStart();
       ledger.write(1);
     }
 
     // A forced start resets the settings.
     assertAllHave(forced ? 1 : forgotten + 10);
-  }
-
-  private void forceAStart() {
-    ledger.stopKeeper(Writes.REPLICAS.getFirst());
-    assertTrue(
-        ledger.admin.force(
-            new StartOrder(
-                List.of(), Writes.REPLICAS.subList(0, 1), StartOrder.ANY_HISTORY, List.of())));
   }
 
   /** The keepers go back with the members, so that only the readers know better. */
@@ -232,7 +223,7 @@ class ColdStartsTest {
           ErrorCode.LEDGER_UNREACHABLE,
           assertThrows(HindsightException.class, () -> Fiber.await(reader.snapshot())).code());
     }
-    forceAStart();
+    ledger.forceAStart();
     for (LedgerClient reader : readers) {
       Catalog now = Fiber.await(reader.snapshot());
       assertTrue(now.version() > seen);

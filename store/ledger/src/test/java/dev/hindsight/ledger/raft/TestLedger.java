@@ -1,6 +1,7 @@
 package dev.hindsight.ledger.raft;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Change;
@@ -20,6 +21,7 @@ import dev.hindsight.ledger.protocol.MemberIdentity;
 import dev.hindsight.ledger.protocol.MemberStatus;
 import dev.hindsight.ledger.protocol.Safeguards;
 import dev.hindsight.ledger.protocol.Scheduler;
+import dev.hindsight.ledger.protocol.StartOrder;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.LocalNetworks;
@@ -179,6 +181,14 @@ public final class TestLedger implements AutoCloseable {
   void stopKeeper(String node) {
     networks.stop(node);
     keepers.remove(node).close();
+  }
+
+  public void forceAStart() {
+    stopKeeper(Writes.REPLICAS.getFirst());
+    assertTrue(
+        admin.force(
+            new StartOrder(
+                List.of(), Writes.REPLICAS.subList(0, 1), StartOrder.ANY_HISTORY, List.of())));
   }
 
   public void stop(String name) {

@@ -159,6 +159,11 @@ public class SimulatedClient implements LedgerClient {
     return (rounds == null
             ? new ReadRound(members, follower, returnedBefore, loop).run(0, false)
             : rounds.run(loop, returnedBefore, 0))
+        .thenCompose(
+            result ->
+                witness == null
+                    ? CompletableFuture.completedFuture(result)
+                    : witness.record(result.catalog()).thenApply(_ -> result))
         .thenApply(
             result -> {
               routes.accept(result.relayed() ? "relayed round" : "direct round");
