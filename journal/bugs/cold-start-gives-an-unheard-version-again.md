@@ -15,6 +15,6 @@ Status: fixed
 - **Attempts.** Replicas first came to testify to [commits that they have only heard of](replica-applies-a-lost-link.md), which closed one way. A second attempt submitted a `Resume`, and was withdrawn: a gateway that knew more took that for an operator's skip, and followed it.
   Two parts of the design that came of it were dropped on paper. A random amount more does not do for a copy put back twice, since the first skip may be the longer, and a rebuild then takes the lone replica's word. Ending the replicas' incarnations does not stop a notice that comes after they have joined again.
 - **Cost.** A cold start with a replica down takes 5 s more, and skips a billion versions. Writes that had not committed by then may end as `WRITE_OUTCOME_UNKNOWN`. A notice is 8 bytes longer. After a roll call a replica applies nothing new until it has reached the ledger once.
-- **Not covered,** from reading the code. A relay that has followed the lost commit can hand it to a replica in the moment before it stops the ledger itself. The replicas of a waived store are not waited for, and cause no skip.
+- **Not covered,** from reading the code. A relay that has followed the lost commit can hand it to a replica in the moment before it stops the ledger itself. That no longer holds: a relay now answers only after a fresh round, and only if the members name its own era (`RelayedLostCommitTest`). The replicas of a waived store are not waited for, and cause no skip.
 - **Test.** In `LossScenesTest`, each seen to fail without its part: `aReplicaThatMissedTheRollCallKeepsNoCommitWhoseVersionIsGivenAgain`, `aGatewayThatKnowsMoreStopsALedgerThatHasSkipped`, `theSameCopyPutBackTwiceDoesNotSkipToTheSameVersions`, `aCommitThatAPausedGatewayAnnouncesAfterTheRollCallIsNotApplied` and `aCommitInAnAnswerOfTheOldLedgerIsNotAppliedAfterTheRollCall`. Part 5 has no test of its own.
   `LedgerFaultsTest.membersThatMissAReplicaAtAColdStartSkipOnceAndKeepTheirOutcomes` runs real members.

@@ -6,4 +6,4 @@ Status: fixed
 - **How it showed.** The store's new replica returned, and fenced it. A salvage just then said that no node had a log of what was left behind, and asked for `--accept-loss`.
 - **Cause.** A replica can fence its store before its node has set the lost log aside. The salvage waited for that only on the store's keepers in the present history.
 - **Fix.** It waits for every node that answers.
-- **Test.** `OldDisksTest.theLedgerAndAFormerReplicaArePutBackToBeforeADrain`, which met the race but does not force it.
+- **Test.** `OldDisksTest.theLedgerAndAFormerReplicaArePutBackToBeforeADrain`, which met the race, and `SalvageRacesTest`, which forces it.

@@ -173,6 +173,15 @@ public final class Branch implements KeptLog.Observer {
     return links.computeIfAbsent(shard, _ -> new HashMap<>());
   }
 
+  public boolean lists(int shard, Link link) {
+    return link.equals(linksOf(shard).get(link.previous()));
+  }
+
+  /** Whether no forced start lies between the two. */
+  public boolean isOfSameHistoryAs(Branch other) {
+    return catalog().timeline().name() == other.catalog().timeline().name();
+  }
+
   public @Nullable WritePart batchOf(int shard, WriteId id) {
     byte[] all = carried.get(id);
     return all == null ? null : ShardBatch.partOf(shard, all);

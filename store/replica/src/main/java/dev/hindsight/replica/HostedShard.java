@@ -58,7 +58,10 @@ final class HostedShard {
   private volatile String trouble = "joining";
   private volatile long newbornUntilMillis = Long.MIN_VALUE;
 
-  /** If it then gets another incarnation, an operator has chosen to go on without its commits. */
+  /**
+   * Only below {@link LostCommits#SET_ASIDE_LEVEL}. If it then gets another incarnation, an
+   * operator has chosen to go on without its commits.
+   */
   private boolean hasFenced;
 
   private long eraOfLastLife;
@@ -203,6 +206,13 @@ final class HostedShard {
     if (holdsLegacyDroppedCommit()) {
       folders.setAside(shard);
     }
+    LostShard lost = LostShard.in(folders.of(shard), known, timeline);
+    if (lost != null) {
+      unlessStopped(lost.fence(world.ledger(), known));
+      folders.setAside(shard);
+      throw new HindsightException(
+          ErrorCode.NOT_READY, "its folder was of a shard that the ledger has lost");
+    }
     long shared = lastSharedCommit(timeline);
     if (folders.isLeftBehind(shard, known, timeline)
         || (shared < Long.MAX_VALUE && shared < folders.lastCommit(shard))) {
@@ -216,6 +226,7 @@ final class HostedShard {
     } else if (shared == Long.MAX_VALUE && folders.has(shard)) {
       requireNoLostCommit(known.shard(shard), granted);
     }
+    hasFenced = false;
     Provenance found = folders.of(shard).provenance();
     if (found != null && found.mirror() && !wanted.mirror()) {
       unlessStopped(world.barriers().pass(known.shard(shard).store()));
@@ -249,7 +260,7 @@ final class HostedShard {
     if (diverged || (ahead && isOwn && (hasFenced || !mayHaveLost))) {
       folders.setAside(shard);
     }
-    hasFenced = fences;
+    hasFenced = fences && world.network().level() < LostCommits.SET_ASIDE_LEVEL;
     if (fences) {
       throw new HindsightException(
           ErrorCode.NOT_READY,

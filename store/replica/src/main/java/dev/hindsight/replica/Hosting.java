@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
 import dev.hindsight.ledger.Roster;
 import dev.hindsight.ledger.keeper.Keeper;
@@ -291,6 +292,25 @@ final class Hosting implements AutoCloseable {
   synchronized void unlessHosted(int shard, Blocking.Step step) throws IOException {
     if (get(shard) == null) {
       step.run();
+    }
+  }
+
+  /** Stops a shard if it is hosted, runs a step on its folder, and starts it again. */
+  synchronized void whileStopped(int shard, Blocking.Step step) throws IOException {
+    if (closed.isDone() || (claim != null && claim.shard() == shard)) {
+      throw new HindsightException(
+          ErrorCode.NOT_READY,
+          "the folder of shard id %d on %s is in use; try again"
+              .formatted(shard, world.network().self()));
+    }
+    boolean hosted = get(shard) != null;
+    stop(shard).join();
+    try {
+      step.run();
+    } finally {
+      if (hosted) {
+        place(layout(), layout());
+      }
     }
   }
 

@@ -1,9 +1,11 @@
 package dev.hindsight.replica;
 
+import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.core.Release;
 import dev.hindsight.ledger.Command;
 import dev.hindsight.ledger.LedgerClient;
 import dev.hindsight.ledger.Outcome;
@@ -25,6 +27,9 @@ import java.util.concurrent.CompletableFuture;
  * @param own the commits in the folder's log, oldest first
  */
 public record LostCommits(Shard shard, Timeline timeline, List<Link> own) {
+  /** From this level, a salvage tells nodes which folders it has saved. */
+  public static final int SET_ASIDE_LEVEL = Release.FOURTH_LEVEL;
+
   /** Each costs a call to every voter. */
   private static final int MOST_SAMPLES = 4;
 
@@ -33,8 +38,12 @@ public record LostCommits(Shard shard, Timeline timeline, List<Link> own) {
    * salvaged.
    */
   static CompletableFuture<?> fence(LedgerClient ledger, Shard shard) {
+    return fence(ledger, shard.store());
+  }
+
+  static CompletableFuture<?> fence(LedgerClient ledger, int store) {
     return ledger
-        .submit(new Command.Fence(shard.store(), Position.NONE, false))
+        .submit(new Command.Fence(store, Position.NONE, false))
         .thenApply(
             outcome -> {
               if (outcome instanceof Outcome.Refused refused) {
@@ -42,6 +51,14 @@ public record LostCommits(Shard shard, Timeline timeline, List<Link> own) {
               }
               return outcome;
             });
+  }
+
+  /**
+   * Whether a folder must stay in place for now. A salvage may have listed the store's folders
+   * before this one came back, so a fence that joins the present one would not get it saved.
+   */
+  static boolean awaitSalvage(Catalog catalog, int store) {
+    return catalog.level() >= SET_ASIDE_LEVEL && catalog.outages().covers(store);
   }
 
   /** Whether a folder's commits pass over one of the ledger's, so that it is not merely ahead. */

@@ -119,6 +119,10 @@ public record RecoverableFiles(
       return shard == id && (provenance == null || provenance.shard().isIn(layout));
     }
 
+    public boolean isOfNoShardIn(Layout layout) {
+      return shard >= layout.shards().size() || !isOf(layout, shard);
+    }
+
     /**
      * Whether one of its versions is a branch's. Past the last that two branches share, both may
      * have given out the same ones.

@@ -332,6 +332,10 @@ public final class ReplicaServer implements HeldSegments, Replicas, AutoCloseabl
                           }));
       case ReplicaRequest.ReadRemains read ->
           Blocking.call(ASIDE, () -> RecoverableFiles.read(folders, read));
+      case ReplicaRequest.SetAside setAside ->
+          Blocking.run(
+                  ASIDE, () -> hosting.whileStopped(shard, () -> folders.setAside(shard, setAside)))
+              .thenApply(_ -> NOTHING);
       case ReplicaRequest.ListHistory(long history, long through) ->
           afterSealing(
               shard, through, () -> HistoryListing.of(lentFolder(shard), history).encode());

@@ -4,6 +4,7 @@ import dev.hindsight.catalog.Catalog;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.HindsightException;
+import dev.hindsight.ledger.keeper.KeeperMetadata;
 import dev.hindsight.replica.folder.Blocking;
 import dev.hindsight.replica.folder.Provenance;
 import dev.hindsight.replica.folder.ShardFolder;
@@ -82,6 +83,11 @@ final class ShardSweeper implements AutoCloseable {
   }
 
   private void sweep() throws IOException {
+    for (int shard : folders.ids()) {
+      if (hosting.get(shard) == null) {
+        setAsideIfLost(shard);
+      }
+    }
     Layout layout = hosting.layout();
     Catalog catalog = null;
     for (Shard shard : layout.shards().stream().filter(each -> isUnwanted(layout, each)).toList()) {
@@ -98,6 +104,33 @@ final class ShardSweeper implements AutoCloseable {
     }
     if (hosting.awaited().isEmpty()) {
       unlessClosed(folders::deleteObsoleteFiles);
+    }
+  }
+
+  /** See {@link LostShard}. A shard that is hosted makes this check as it opens. */
+  private void setAsideIfLost(int shard) throws IOException {
+    ShardFolder folder = folders.of(shard);
+    Provenance found = folder.provenance();
+    KeeperMetadata notes = world.notes().get();
+    if (found == null
+        || notes == null
+        || found.history() != notes.ancestry().name()
+        || found.shard().isIn(hosting.layout())) {
+      return;
+    }
+    Catalog catalog = Fiber.await(world.ledger().snapshot());
+    LostShard lost = LostShard.in(folder, catalog.layout(), catalog.timeline());
+    if (lost != null && found.equals(folder.provenance()) && !lost.awaitsSalvage(catalog)) {
+      Fiber.await(lost.fence(world.ledger(), catalog.layout()));
+      unlessClosed(
+          () ->
+              hosting.unlessHosted(
+                  shard,
+                  () -> {
+                    if (found.equals(folder.provenance())) {
+                      folders.setAside(shard);
+                    }
+                  }));
     }
   }
 
@@ -129,6 +162,10 @@ final class ShardSweeper implements AutoCloseable {
     Blocking.Step stop = () -> hosting.stop(shard.id()).join();
     if (!hosting.isHere(shard)) {
       unlessClosed(stop);
+      if (LostShard.in(folders.of(shard.id()), catalog.layout(), catalog.timeline()) != null
+          || (!shard.isDropped() && LostCommits.awaitSalvage(catalog, shard.store()))) {
+        return;
+      }
       fenceForLostCommits(shard, catalog);
     }
     if (handOver(shard, catalog)) {

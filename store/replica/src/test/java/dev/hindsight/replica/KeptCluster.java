@@ -29,15 +29,18 @@ import dev.hindsight.writer.Write;
 import dev.hindsight.writer.Writer;
 import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -218,6 +221,43 @@ final class KeptCluster implements AutoCloseable {
     }
     restartClient();
     start(names);
+  }
+
+  /** Restarts the ledger until a node that knows an era causes no cold start by its return. */
+  void passEra(long era) {
+    while (catalog().timeline().era() <= era) {
+      stop(LEDGER);
+      start(LEDGER);
+    }
+  }
+
+  /** The ledger lists a shard's commits until all its replicas have applied them. */
+  void standInUntilForgotten(String node, int shard, Path copies) throws IOException {
+    long last = catalog().lastCommit(shard);
+    Files.move(folder.resolve(node), copies.resolve(node));
+    start(node);
+    await(
+        () ->
+            ledger
+                .commits(shard, 0, Long.MAX_VALUE, 0)
+                .handle((known, _) -> known != null && known.truncatedThrough() >= last)
+                .join());
+    stop(node);
+    wipe(node);
+    Files.move(copies.resolve(node), folder.resolve(node));
+  }
+
+  /** The client, which first shows an observer each call's method and arguments. */
+  LedgerClient watched(BiConsumer<String, List<Object>> observer) {
+    return (LedgerClient)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {LedgerClient.class},
+            (_, method, arguments) -> {
+              observer.accept(
+                  method.getName(), arguments == null ? List.of() : Arrays.asList(arguments));
+              return method.invoke(ledger, arguments);
+            });
   }
 
   /** Of the last entry that the ledger has committed. */

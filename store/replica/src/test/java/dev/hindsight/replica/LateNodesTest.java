@@ -6,13 +6,17 @@ import static dev.hindsight.replica.LocalCluster.await;
 import static dev.hindsight.replica.LocalCluster.insert;
 import static dev.hindsight.replica.LocalCluster.quads;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.hindsight.catalog.Change;
 import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.LayoutChange;
 import dev.hindsight.core.Decoder;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.Quad;
+import dev.hindsight.ledger.Command;
 import dev.hindsight.replica.salvage.Salvage;
 import dev.hindsight.replica.salvage.SavedWrites;
 import dev.hindsight.writer.protocol.ReplicaRequest;
@@ -29,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Disks are put back to before a write to the second shard, whose nodes keep no log. Its replica z
@@ -153,9 +156,7 @@ class LateNodesTest {
   private void putBackAndPassTheLostEra() throws IOException {
     long lostEra = cluster.catalog().timeline().era();
     putBackAllBut();
-    for (long era = cluster.catalog().timeline().era(); era <= lostEra; ) {
-      era = restartLedger();
-    }
+    cluster.passEra(lostEra);
   }
 
   private void awaitSetAside() {
@@ -177,7 +178,6 @@ class LateNodesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void oneDiscardSufficesThoughTheReplicaFoundItsStoreFencedAlready() throws IOException {
     putBackAndPassTheLostEra();
     present.addAll(write(5));
@@ -208,6 +208,18 @@ class LateNodesTest {
     assertHasTheLostWrite(salvage.save(written));
   }
 
+  @Test
+  void soItIsByALoadIfItsShardHasBeenSplit() throws IOException {
+    putBackAndPassTheLostEra();
+    cluster.amend(new LayoutChange.SplitShard(1));
+    LostCommits.fence(cluster.ledger, LAYOUT.shard(1)).join();
+    cluster.start("z");
+
+    Salvage salvage = cluster.salvage("left");
+    assertEquals(present.size(), salvage.export().quads());
+    assertHasTheLostWrite(salvage.save(true));
+  }
+
   private Salvage salvageOfTwoBranchesThatEndAtOneVersion() throws IOException {
     LateKeeperTest.leaveOnlyAnImageOf(1, lostVersion, cluster);
     putBackAllBut("d");
@@ -231,10 +243,173 @@ class LateNodesTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void andCanDiscardTheOneThatWasLeftBehind() throws IOException {
     Salvage salvage = salvageOfTwoBranchesThatEndAtOneVersion();
     assertTrue(salvage.export().mayDiscard());
     assertDiscardKeepsThePresentAndSavesTheRest(salvage);
+  }
+
+  private String rowsOf(SavedWrites saved) throws IOException {
+    StringBuilder rows = new StringBuilder();
+    for (SavedWrites.Patch patch : saved.patches()) {
+      rows.append(Files.readString(patch.file()));
+    }
+    return rows.toString();
+  }
+
+  private static boolean adds(String rows, Quad quad) {
+    return rows.contains("A " + quad.subject() + " ");
+  }
+
+  private Set<Quad> lostBranch() {
+    return Set.copyOf(Stream.concat(shared.stream(), lost.stream()).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eitherBranchCanStayAfterADiscardHasDiedAndTheLedgerHasRestarted(boolean loads)
+      throws IOException {
+    salvageOfTwoBranchesThatEndAtOneVersion();
+    Salvage dying =
+        cluster.salvage(
+            "left",
+            cluster.watched(
+                (_, arguments) -> {
+                  if (arguments.stream().anyMatch(Command.Salvage.class::isInstance)) {
+                    throw new IllegalStateException("killed");
+                  }
+                }));
+    dying.export();
+    assertThrows(IllegalStateException.class, dying::discard);
+    assertTrue(Files.exists(folder.resolve("z/aside/shard-1.1")));
+    cluster.wipe("salvage");
+
+    Salvage salvage = cluster.salvage("left");
+    assertEquals(List.of(), salvage.export().losses());
+    restartLedger();
+    if (loads) {
+      String rows = rowsOf(salvage.save(true));
+      salvage.load();
+      cluster.awaitReady();
+      assertEquals(lostBranch(), cluster.content("x"));
+      present.forEach(quad -> assertTrue(shared.contains(quad) || adds(rows, quad), rows));
+    } else {
+      assertDiscardKeepsThePresentAndSavesTheRest(salvage);
+    }
+  }
+
+  /** Nothing would take the lost write out of its folder. */
+  @Test
+  void aDiscardWaitsForASilentReplicaAndNoSalvagePassesOverOneThatReturns() throws IOException {
+    salvageOfTwoBranchesThatEndAtOneVersion();
+    cluster.stop("z");
+    Salvage salvage = cluster.salvage("left");
+
+    assertTrue(salvage.export().againstDiscard().startsWith("z may have writes"));
+    assertThrows(HindsightException.class, salvage::discard);
+    cluster.start("z");
+    String refusal = assertThrows(HindsightException.class, salvage::load).getMessage();
+    assertTrue(refusal.contains("has come back during the export"), refusal);
+  }
+
+  @Test
+  void replicasThatAreAllAheadKeepWhatBothBranchesHave() throws IOException {
+    long lostEra = cluster.catalog().timeline().era();
+    cluster.stop("z");
+    cluster.stop(ALL_BUT_Z);
+    cluster.putBack(copies, LEDGER, "b", "c", "d");
+    cluster.passEra(lostEra);
+    await(() -> Stream.of("b", "c", "d").allMatch(node -> cluster.server(node).ready()));
+    cluster.start("x", "y", "z");
+    awaitFence();
+
+    Salvage salvage = cluster.salvage("left");
+    assertTrue(salvage.export().mayDiscard());
+    String rows = rowsOf(salvage.save(false));
+    lost.forEach(quad -> assertTrue(adds(rows, quad), rows));
+    salvage.discard();
+    cluster.awaitReady();
+    assertEquals(present, cluster.content("x", "y", "z"));
+  }
+
+  /** Neither ledger lists the write that it gave the last version to. */
+  private void endAtOneVersionThatNoLogDescribes(String... late) throws IOException {
+    long lostEra = cluster.catalog().timeline().era();
+    putBackAllBut(late);
+    takeVersionsThrough(lostVersion - 1);
+    present.addAll(write(5));
+    assertEquals(lostVersion, cluster.catalog().lastCommit(1));
+    cluster.standInUntilForgotten("z", 1, copies);
+    cluster.passEra(lostEra);
+  }
+
+  @Test
+  void oneDiscardSufficesThoughTheLedgerHasForgottenTheWriteThatAReplicaLacks() throws IOException {
+    endAtOneVersionThatNoLogDescribes();
+    LostCommits.fence(cluster.ledger, LAYOUT.shard(1)).join();
+    cluster.start("z");
+
+    Salvage salvage = cluster.salvage("left");
+    salvage.export();
+    assertDiscardKeepsThePresentAndSavesTheRest(salvage);
+  }
+
+  private void fenceForBranchesThatNoLogTellsApart() throws IOException {
+    LateKeeperTest.leaveOnlyAnImageOf(1, lostVersion, cluster);
+    endAtOneVersionThatNoLogDescribes("d");
+    cluster.start("d");
+    awaitFence();
+    cluster.start("z");
+  }
+
+  @Test
+  void ifNoLogTellsTwoBranchesApartMostVotersDo() throws IOException {
+    fenceForBranchesThatNoLogTellsApart();
+
+    Salvage salvage = cluster.salvage("left");
+    Salvage.Findings found = salvage.export();
+    assertEquals(List.of(), found.losses());
+    assertEquals(lostBranch().size(), found.quads());
+    assertDiscardKeepsThePresentAndSavesTheRest(salvage);
+  }
+
+  @Test
+  void ifNothingDoesASalvageSaysSoAndSavesBoth() throws IOException {
+    fenceForBranchesThatNoLogTellsApart();
+    cluster.stop("y");
+    cluster.wipe("y");
+    cluster.start("y");
+
+    Salvage salvage = cluster.salvage("left");
+    Salvage.Findings found = salvage.export();
+    assertTrue(found.losses().toString().contains("no log tells"), found::toString);
+    assertFalse(found.mayDiscard());
+    String rows = rowsOf(salvage.save(true));
+    salvage.load();
+    cluster.awaitReady();
+    Set<Quad> served = cluster.content("x");
+    Stream.concat(present.stream(), lost.stream())
+        .forEach(quad -> assertTrue(served.contains(quad) || adds(rows, quad), rows));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteThatTheLateKeeperHadMissedIsSavedToo(boolean forLoad) throws IOException {
+    LateKeeperTest.leaveOnlyAnImageOf(1, lostVersion, cluster);
+    cluster.stop("d");
+    List<Quad> missed = write(7);
+    cluster.content("z");
+    cluster.stop(LEDGER, "b", "c", "x", "y", "z");
+    cluster.putBack(copies, LEDGER, "b", "c", "x", "y");
+    await(() -> Stream.of("b", "c", "x", "y").allMatch(node -> cluster.server(node).ready()));
+    present.addAll(write(5));
+    cluster.start("d");
+    awaitFence();
+    cluster.start("z");
+
+    Salvage salvage = cluster.salvage("left");
+    salvage.export();
+    String rows = rowsOf(salvage.save(forLoad));
+    missed.forEach(quad -> assertTrue(adds(rows, quad), rows));
   }
 }

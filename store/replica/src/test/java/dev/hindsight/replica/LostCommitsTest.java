@@ -99,28 +99,12 @@ class LostCommitsTest {
     }
     cluster.networks.heal();
     if (how == Return.AFTER_THE_LEDGER_HAS_FORGOTTEN) {
-      standInUntilTruncated();
+      cluster.standInUntilForgotten("d", 1, copies);
     }
     if (how != Return.RUNNING) {
       cluster.start("d");
     }
     await(() -> cluster.catalog().outages().fenced() != 0);
-  }
-
-  /** The ledger lists a shard's commits until all its replicas have applied them. */
-  private void standInUntilTruncated() throws IOException {
-    Files.move(folder.resolve("d"), copies.resolve("d"));
-    cluster.start("d");
-    await(
-        () ->
-            cluster
-                .ledger
-                .commits(1, 0, Long.MAX_VALUE, 0)
-                .handle((known, _) -> known != null && known.truncatedThrough() > lostVersion)
-                .join());
-    cluster.stop("d");
-    cluster.wipe("d");
-    Files.move(copies.resolve("d"), folder.resolve("d"));
   }
 
   @Test

@@ -301,10 +301,22 @@ final class Reconfiguration implements AutoCloseable {
       await(
           "the replicas of " + name + " to catch up",
           CATCH_UP_LIMIT,
-          () ->
-              answering(shard, name, SILENCE_LIMIT).stream()
-                  .allMatch(report -> report.readyShards().contains(shard.id())));
+          () -> hasCaughtUp(shard, name));
     }
+  }
+
+  /** It fails if the store has been fenced meanwhile, since no replica then opens. */
+  private boolean hasCaughtUp(Shard shard, String name) {
+    if (answering(shard, name, SILENCE_LIMIT).stream()
+        .allMatch(report -> report.readyShards().contains(shard.id()))) {
+      return true;
+    }
+    Catalog now = operator.ledger().snapshot().handle((catalog, _) -> catalog).join();
+    if (now != null && (now.outages().fenced() & 1L << shard.store()) != 0) {
+      throw new HindsightException(
+          ErrorCode.STORE_UNREACHABLE, now.outages().explain(now.layout().store(shard.store())));
+    }
+    return false;
   }
 
   /** Refuses a change that the shards' replicas would not see through. */

@@ -87,8 +87,8 @@ final class SalvageCommand extends ChangeCommand {
     if (discard) {
       Usage.require(
           found.mayDiscard(),
-          "no replica still has store %s as the present history knows it, so the export cannot be discarded; load it, or drop the store"
-              .formatted(store));
+          "the export of store %s cannot be discarded: %s. You can load it, or drop the store"
+              .formatted(store, found.againstDiscard()));
       save(salvage, false);
       salvage.discard();
       if (reconfiguration.operator().layout().store(store) != null) {

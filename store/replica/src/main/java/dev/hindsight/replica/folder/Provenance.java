@@ -27,6 +27,10 @@ public record Provenance(Identity shard, long history, boolean mirror) {
           shard.bornVersion());
     }
 
+    public boolean owns(long subjectHash) {
+      return Shard.keyOf(subjectHash) >= fromKey && Shard.keyOf(subjectHash) < toKey;
+    }
+
     public boolean isIn(Layout layout) {
       return id < layout.shards().size() && equals(of(layout, id));
     }

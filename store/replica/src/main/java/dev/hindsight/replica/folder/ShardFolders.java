@@ -5,8 +5,11 @@ import dev.hindsight.catalog.Layout;
 import dev.hindsight.catalog.Timeline;
 import dev.hindsight.core.Decoder;
 import dev.hindsight.core.DurableFiles;
+import dev.hindsight.core.ErrorCode;
 import dev.hindsight.core.Folders;
+import dev.hindsight.core.HindsightException;
 import dev.hindsight.core.SealedFile;
+import dev.hindsight.writer.protocol.ReplicaRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -102,11 +105,37 @@ public final class ShardFolders {
   public void rewind(int shard, Layout layout, Timeline timeline, long lastShared)
       throws IOException {
     LongPredicate lost = version -> version > lastShared || timeline.skipped(version);
+    boolean isAnothers =
+        Provenance.isOfAnotherShard(
+            of(shard).provenance(), shard, lastCommit(shard), layout, timeline);
+    rewind(shard, isAnothers ? _ -> true : lost);
+  }
+
+  /** Does as a salvage asks. A folder that has gone has been set aside already. */
+  public void setAside(int shard, ReplicaRequest.SetAside request) throws IOException {
+    if (!has(shard)) {
+      return;
+    }
+    ShardFolder folder = of(shard);
+    if (folder.lastCommit() != request.lastCommit()
+        || !folder.links().reversed().stream().limit(1).toList().equals(request.lastLogged())) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "the folder of shard id "
+              + shard
+              + " has changed during the export; run the command again");
+    }
+    Provenance noted = folder.provenance();
+    rewind(shard, version -> request.keepThrough() == 0 || version > request.keepThrough());
+    if (noted != null && has(shard)) {
+      folder.note(noted);
+    }
+  }
+
+  private void rewind(int shard, LongPredicate lost) throws IOException {
     ShardFolder old = of(shard);
     Folders.delete(rewound(shard));
-    if (!lost.test(old.flushedVersion())
-        && !Provenance.isOfAnotherShard(
-            old.provenance(), shard, lastCommit(shard), layout, timeline)) {
+    if (!lost.test(old.flushedVersion())) {
       old.copyTo(
           rewound(shard),
           entry ->

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -149,6 +150,11 @@ record FencedStore(String name, Branch present, Map<String, RecoverableFiles> re
   /** Whether a keeper has fenced it for an entry that no salvage has dealt with. */
   boolean hasOpenFence() {
     return remains.values().stream().flatMap(this::openFences).findAny().isPresent();
+  }
+
+  /** Whether a node's keeper is one that has. */
+  boolean keptALostLog(String node) {
+    return openFences(requireNonNull(remains.get(node))).findAny().isPresent();
   }
 
   private Stream<Fence> openFences(RecoverableFiles node) {
@@ -300,8 +306,8 @@ record FencedStore(String name, Branch present, Map<String, RecoverableFiles> re
   }
 
   /**
-   * The folders of its live shards, and of those that they were split from, that were set aside
-   * although no forced start has left them behind.
+   * The folders that were set aside although no forced start has left them behind. They are of its
+   * live shards, of those that they were split from, or of shards that the ledger has lost.
    */
   List<FoundReplica> setAsideInThisHistory() {
     return foldersOfThisHistory().filter(FoundReplica::setAside).toList();
@@ -315,14 +321,13 @@ record FencedStore(String name, Branch present, Map<String, RecoverableFiles> re
             replica ->
                 replica.provenance() != null
                     && replica.provenance().history() == present.catalog().timeline().name())
-        .filter(this::hasHeirs);
+        .filter(replica -> replica.isOfNoShardIn(present.layout()) || hasHeirs(replica));
   }
 
   private boolean hasHeirs(FoundReplica replica) {
     Layout layout = present.layout();
-    return replica.isOf(layout, replica.shard())
-        && layout.heirsOf(layout.shard(replica.shard())).stream()
-            .anyMatch(present.shards()::contains);
+    return layout.heirsOf(layout.shard(replica.shard())).stream()
+        .anyMatch(present.shards()::contains);
   }
 
   /** Replays the logs that have fenced it, and gives them with the furthest last. It blocks. */
@@ -351,16 +356,6 @@ record FencedStore(String name, Branch present, Map<String, RecoverableFiles> re
   }
 
   /**
-   * Whether its shards could serve the present history as they are. Commits that were left behind
-   * can be taken out of a folder only while they are in its log alone.
-   */
-  boolean canGoOn(long lastShared) {
-    return unfinished() == null
-        && present.shards().stream()
-            .allMatch(shard -> !isStranded(shard) && canGoOn(shard, lastShared));
-  }
-
-  /**
    * Puts the fenced entries that some logs lack before them. A log may be damaged where it is set
    * aside.
    */
@@ -375,17 +370,17 @@ record FencedStore(String name, Branch present, Map<String, RecoverableFiles> re
         .toList();
   }
 
-  private boolean canGoOn(Shard shard, long lastShared) {
-    long forgotten = present.commits(shard.id(), 0).truncatedThrough();
-    return present.lastCommit(shard.id()) == 0
-        || replicas().stream()
-            .anyMatch(
-                replica ->
-                    replica.isOf(present.layout(), shard.id())
-                        && !replica.setAside()
-                        && shard.nodes().contains(replica.files().node())
-                        && replica.agreesWith(present, replica.flushedVersion(), lastShared)
-                        && replica.lastCommit()
-                            >= Math.max(forgotten, present.commits(shard.id(), 0).held()));
+  /** As it would be if some folders were set aside. */
+  FencedStore settingAside(List<FoundReplica> folders) {
+    Map<String, RecoverableFiles> next = new TreeMap<>(remains);
+    next.replaceAll(
+        (_, node) ->
+            new RecoverableFiles(
+                node.metadata(),
+                node.logs(),
+                node.shards().stream()
+                    .map(folder -> folders.contains(folder) ? folder.asSetAside() : folder)
+                    .toList()));
+    return new FencedStore(name, present, next);
   }
 }

@@ -22,6 +22,8 @@ import dev.hindsight.ledger.log.Position;
 import dev.hindsight.ledger.state.KeeperMembership;
 import dev.hindsight.replica.Branch;
 import dev.hindsight.replica.RecoverableFiles;
+import dev.hindsight.replica.RecoverableFiles.FoundReplica;
+import dev.hindsight.replica.salvage.LateFolders.Standing;
 import dev.hindsight.wire.Fiber;
 import dev.hindsight.wire.LoopClock;
 import dev.hindsight.wire.Network;
@@ -39,6 +41,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings back a store that a forced start has fenced: {@link #export}, and then {@link #load} or
@@ -56,7 +59,7 @@ public final class Salvage {
    * @param torn lost writes to several stores, of which a load brings back this store's part alone
    * @param undone writes to the store that the export lacks
    * @param renamed graphs whose names are now another store's
-   * @param mayDiscard whether the store could do without the export
+   * @param againstDiscard why the store cannot do without the export, or nothing if it can
    */
   public record Findings(
       long quads,
@@ -64,7 +67,11 @@ public final class Salvage {
       List<String> torn,
       List<String> undone,
       List<String> renamed,
-      boolean mayDiscard) {
+      String againstDiscard) {
+    public boolean mayDiscard() {
+      return againstDiscard.isEmpty();
+    }
+
     public boolean needsChoice() {
       return !torn.isEmpty() || !undone.isEmpty() || !renamed.isEmpty();
     }
@@ -84,6 +91,12 @@ public final class Salvage {
 
   /** The branches that were left behind. The export is of the last. */
   private List<Branch> lost = List.of();
+
+  /** As the export or the latest patches found them. Null if an earlier run's export is used. */
+  private @Nullable LateFolders late;
+
+  /** Whether the export may lack writes of its own branch. */
+  private boolean lossy;
 
   /** By whether the export is loaded. */
   private final Map<Boolean, SavedWrites> saved = new HashMap<>();
@@ -177,10 +190,15 @@ public final class Salvage {
     }
   }
 
+  /** With no lost log, an export follows the folders, so it must pass over those that diverged. */
   private FencedStore withLateFolders(FencedStore found) throws IOException {
-    return lost.isEmpty()
-        ? LateFolders.withoutDiverged(found, network, folder.resolve("scratch"))
-        : found;
+    saved.clear();
+    late = new LateFolders(found, lost, network, folder.resolve("scratch"));
+    return lost.isEmpty() ? found.settingAside(late.that(Standing.DIVERGED)) : found;
+  }
+
+  private Discard discarding() {
+    return new Discard(requireNonNull(late), lost, lastShared);
   }
 
   private Findings exportAsSurveyed() throws IOException {
@@ -193,7 +211,7 @@ public final class Salvage {
       }
       // The operator has chosen it already.
       return new Findings(
-          earlier.count(_ -> {}), List.of(), List.of(), List.of(), List.of(), false);
+          earlier.count(_ -> {}), List.of(), List.of(), List.of(), List.of(), "its load has begun");
     }
     tidy();
     Path scratch = Folders.create(folder).resolve("scratch");
@@ -228,21 +246,14 @@ public final class Salvage {
             });
     List<String> undone = new ArrayList<>(fenced.writesAfter(lastShared, network));
     lost.forEach(other -> undone.addAll(other.writesAfter(own.partsFrom(other), false)));
-    // Within one history no version is skipped, so a folder cannot tell which commits were lost.
-    boolean forked =
-        lost.stream()
-            .allMatch(
-                each -> each.catalog().timeline().name() != present.catalog().timeline().name());
-    // A folder also cannot tell which commits were lost if an old log's tail has taken the versions
-    // that a later era gave to others.
-    boolean distinct = lost.stream().noneMatch(each -> each.reusesVersionsOf(present.catalog()));
+    lossy = !losses.isEmpty();
     return new Findings(
         quads,
         losses,
         own.writesAfter(lastShared, true),
         undone,
         List.copyOf(renamed),
-        forked && distinct && fenced.canGoOn(lastShared));
+        discarding().objection());
   }
 
   private List<String> doubtsAbout(Branch own) {
@@ -362,19 +373,40 @@ public final class Salvage {
   }
 
   private SavedWrites saveFrom(FencedStore listed, boolean forLoad) throws IOException {
-    FencedStore found = forLoad || !lost.isEmpty() ? listed : LateFolders.withoutAhead(listed);
-    SavedWrites writes = new SavedWrites(network, found, folder.resolve("patches"), patchFolder());
+    SavedWrites writes = new SavedWrites(network, listed, folder.resolve("patches"), patchFolder());
     Branch staying = forLoad && !lost.isEmpty() ? lost.getLast() : fenced.present();
     for (Branch branch : Stream.concat(lost.stream(), Stream.of(fenced.present())).toList()) {
       if (branch != staying) {
         writes.save(branch, staying);
       }
     }
-    for (RecoverableFiles.FoundReplica late :
-        lost.isEmpty() ? found.setAsideInThisHistory() : List.<RecoverableFiles.FoundReplica>of()) {
-      writes.save(late);
+    if (late != null && listed.store() != null) {
+      saveLateFolders(late, writes, forLoad);
     }
     return writes;
+  }
+
+  /** Saves each folder whose writes neither the export nor a lost log's patch is sure to have. */
+  private void saveLateFolders(LateFolders folders, SavedWrites writes, boolean forLoad)
+      throws IOException {
+    List<FoundReplica> leaving = new ArrayList<>(folders.outsideThePresent());
+    if (forLoad && lost.isEmpty()) {
+      // The export has their writes.
+      leaving.removeAll(folders.that(Standing.AHEAD));
+    }
+    FencedStore listed = folders.listed();
+    List<FoundReplica> forked =
+        listed.replicas().stream()
+            .filter(each -> !lost.isEmpty())
+            .filter(each -> !each.agreesWith(listed.present(), each.lastCommit(), lastShared))
+            .toList();
+    FencedStore without = listed.settingAside(forked).settingAside(leaving);
+    boolean logsSuffice = !lossy && writes.gaps().isEmpty();
+    for (FoundReplica each : leaving) {
+      if (!logsSuffice || !folders.isDescribed(each)) {
+        writes.save(each, without);
+      }
+    }
   }
 
   /** Where all salvages of the store keep their patches. No store's name begins like it. */
@@ -411,6 +443,12 @@ public final class Salvage {
   /** Ends the fence without the export. Only if its findings allow that. */
   public void discard() throws IOException {
     save(false);
+    // The folders may have been listed anew since the export.
+    String objection = discarding().objection();
+    if (!objection.isEmpty()) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT, "the export of store " + name + " cannot be discarded: " + objection);
+    }
     if (fenced.store() != null) {
       decide(requireNonNull(StoreExport.in(folder)), false);
     }
@@ -427,8 +465,20 @@ public final class Salvage {
           ErrorCode.CONFLICT,
           "store " + name + " has changed during the export; run the command again");
     }
+    // A load would retire the folders of a node that has just come back, with no patch.
+    if (now.replicas().stream()
+        .anyMatch(each -> !fenced.remains().containsKey(each.files().node()))) {
+      throw new HindsightException(
+          ErrorCode.CONFLICT,
+          "a replica of store " + name + " has come back during the export; run the command again");
+    }
     if (now.fencing() == null && now.present().shards().stream().anyMatch(now::isStuck)) {
       submit(new Command.Fence(requireNonNull(now.store()).id(), Position.NONE, false));
+    }
+    if (!replace) {
+      discarding().setAsideLateFolders(network);
+    } else if (late != null) {
+      discarding().setAsideLostShards(network);
     }
     submit(
         new Command.Salvage(

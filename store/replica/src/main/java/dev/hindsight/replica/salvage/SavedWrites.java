@@ -1,11 +1,14 @@
 package dev.hindsight.replica.salvage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.hindsight.catalog.Shard;
 import dev.hindsight.core.Folders;
 import dev.hindsight.core.Quad;
 import dev.hindsight.quads.ShardChange;
 import dev.hindsight.replica.Branch;
 import dev.hindsight.replica.RecoverableFiles.FoundReplica;
+import dev.hindsight.replica.folder.Provenance;
 import dev.hindsight.replica.folder.QuadScan;
 import dev.hindsight.storage.ShardStore;
 import dev.hindsight.storage.StoredView;
@@ -80,42 +83,52 @@ public final class SavedWrites {
     }
   }
 
-  /** For a folder that was set aside for commits which no log describes. */
-  void save(FoundReplica folder) throws IOException {
-    Branch present = fenced.present();
+  /**
+   * For a folder with commits that no log describes.
+   *
+   * @param without the store, with every such folder set aside
+   */
+  void save(FoundReplica folder, FencedStore without) throws IOException {
+    Branch present = without.present();
     Path scratch = work.resolve("replay");
+    Provenance.Identity range = requireNonNull(folder.provenance()).shard();
     try {
       Folders.create(work);
-      ShardReplay leaving = ShardReplay.ofFolder(network, folder, fenced, scratch);
-      ShardReplay.Result own = leaving.exportTo(work, Long.MAX_VALUE);
-      Shard shard = present.layout().shard(folder.shard());
-      ShardReplay staying = new ShardReplay(network, present, shard, fenced, scratch);
-      staying.exportTo(work, Long.MAX_VALUE);
-      if (leaving.shares(folder.lastCommit(), staying)) {
-        return;
+      ShardReplay leaving = ShardReplay.ofFolder(network, folder, without, scratch);
+      ShardReplay.Result own = leaving.exportTo(work, Long.MAX_VALUE, range::owns);
+      Optional<List<Path>> common = Optional.empty();
+      if (!folder.isOfNoShardIn(present.layout())) {
+        Shard shard = present.layout().shard(folder.shard());
+        ShardReplay staying = new ShardReplay(network, present, shard, without, scratch);
+        staying.exportTo(work, Long.MAX_VALUE);
+        if (leaving.shares(folder.lastCommit(), staying)) {
+          return;
+        }
+        common = commonContent(leaving, staying, leaving.partsFrom(staying).orElse(-1));
       }
-      Optional<List<Path>> common =
-          commonContent(leaving, staying, leaving.partsFrom(staying).orElse(-1));
       save(
           "version-%d-of-shard-%d-on-%s"
               .formatted(folder.lastCommit(), folder.shard(), folder.files().node()),
           folder.lastCommit(),
           new Content(own.segment().stream().toList(), own.reached() == folder.lastCommit()),
-          common.isPresent() ? common.get() : presentContent(shard),
+          common.isPresent() ? common.get() : presentContent(range, without),
           common.isPresent());
     } finally {
       Folders.delete(work);
     }
   }
 
-  /** What the shard, or else the parts that it was split into, hold now. */
-  private List<Path> presentContent(Shard shard) throws IOException {
+  /** What the store holds now of a shard's subjects. */
+  private List<Path> presentContent(Provenance.Identity range, FencedStore store)
+      throws IOException {
     List<Path> segments = new ArrayList<>();
-    for (Shard heir : fenced.present().layout().heirsOf(shard)) {
-      new ShardReplay(network, fenced.present(), heir, fenced, work.resolve("replay"))
-          .exportTo(work, Long.MAX_VALUE)
-          .segment()
-          .ifPresent(segments::add);
+    for (Shard shard : store.present().shards()) {
+      if (shard.fromKey() < range.toKey() && range.fromKey() < shard.toKey()) {
+        new ShardReplay(network, store.present(), shard, store, work.resolve("replay"))
+            .exportTo(work, Long.MAX_VALUE, subject -> shard.owns(subject) && range.owns(subject))
+            .segment()
+            .ifPresent(segments::add);
+      }
     }
     return segments;
   }

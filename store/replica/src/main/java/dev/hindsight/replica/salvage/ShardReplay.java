@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,12 +108,18 @@ final class ShardReplay {
     return new ShardReplay(network, branch, shard, found, scratch, lastShared, false, null);
   }
 
-  /** One that takes only the commits of one folder, which no log describes. */
+  /**
+   * One that takes only the commits of one folder, which no log describes. If the layout lacks the
+   * folder's shard, its export must be given the subjects.
+   */
   static ShardReplay ofFolder(
       Network network, FoundReplica folder, FencedStore found, Path scratch) {
     Branch present = found.present();
-    return new ShardReplay(
-        network, present, present.layout().shard(folder.shard()), found, scratch, 0, true, folder);
+    Shard shard =
+        folder.isOfNoShardIn(present.layout())
+            ? present.shards().getFirst()
+            : present.layout().shard(folder.shard());
+    return new ShardReplay(network, present, shard, found, scratch, 0, true, folder);
   }
 
   private ShardReplay(
@@ -189,6 +196,11 @@ final class ShardReplay {
 
   /** Applies no commit after a version. */
   Result exportTo(Path folder, long version) throws IOException {
+    return exportTo(folder, version, shard::owns);
+  }
+
+  /** Exports only the subjects with these hashes. */
+  Result exportTo(Path folder, long version, LongPredicate subjects) throws IOException {
     if (storeIsGone) {
       // The ledger may still have the writes of some shards, which would be parts of larger ones.
       return new Result(0, Optional.empty());
@@ -228,7 +240,7 @@ final class ShardReplay {
         try (StoredView view = data.view(data.appliedVersion())) {
           return new Result(
               data.appliedVersion(),
-              view.extract(new Extract(_ -> true, shard::owns, () -> {}), folder));
+              view.extract(new Extract(_ -> true, subjects, () -> {}), folder));
         }
       }
     } finally {
@@ -255,8 +267,7 @@ final class ShardReplay {
   }
 
   private boolean lists(Branch log, Link link) {
-    return ancestors.stream()
-        .anyMatch(each -> link.equals(log.linksOf(each.id()).get(link.previous())));
+    return ancestors.stream().anyMatch(each -> log.lists(each.id(), link));
   }
 
   private void learn(Link link, @Nullable WritePart batch) {

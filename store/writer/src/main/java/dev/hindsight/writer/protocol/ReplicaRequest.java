@@ -88,6 +88,16 @@ public sealed interface ReplicaRequest {
   record ReadRemains(String path, long offset) implements ReplicaRequest {}
 
   /**
+   * Has a node set aside a shard's folder whose writes a salvage has saved. It fails as {@code
+   * CONFLICT} if the folder is not as it was listed. From level 4.
+   *
+   * @param lastLogged the last commit in the folder's log, if that has any
+   * @param keepThrough the next folder starts with the commits up to this one. With 0 it is empty
+   */
+  record SetAside(long lastCommit, List<Link> lastLogged, long keepThrough)
+      implements ReplicaRequest {}
+
+  /**
    * Asks for a {@link LoggedChange.Page} of the commits in a range of versions. It fails as {@code
    * VERSION_GONE} if the first is not kept.
    *
@@ -173,6 +183,11 @@ public sealed interface ReplicaRequest {
       case ListUploads _ -> out.number(33);
       case ListRemains(String store) -> out.number(50).string(store);
       case ReadRemains(String path, long offset) -> out.number(51).string(path).number(offset);
+      case SetAside(long lastCommit, List<Link> lastLogged, long keepThrough) ->
+          out.number(52)
+              .number(lastCommit)
+              .list(lastLogged, ReplicaRequest::encodeLink)
+              .number(keepThrough);
       case Probe _ -> out.number(9);
       case ReadChanges read ->
           out.number(60)
@@ -230,6 +245,7 @@ public sealed interface ReplicaRequest {
       case 11 -> new Confirm(in.number(), in.number());
       case 50 -> new ListRemains(in.string());
       case 51 -> new ReadRemains(in.string(), in.number());
+      case 52 -> new SetAside(in.number(), in.list(ReplicaRequest::decodeLink), in.number());
       case 60 -> new ReadChanges(in.number(), in.number(), in.number(), in.number(), in.natural());
       case 61 ->
           new ReadChangedQuads(
