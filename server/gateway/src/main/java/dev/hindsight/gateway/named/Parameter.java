@@ -110,7 +110,7 @@ final class Parameter {
       int base = declared.base() == null ? 0 : declared.base().length();
       budget.charge(
           values.stream().mapToLong(it -> BYTES_PER_VALUE + 3L * (base + it.length())).sum());
-      List<Term> terms = terms(values);
+      List<Term> terms = terms(values.stream().map(this::respelt).toList());
       if (choices == null && terms.stream().anyMatch(term -> term.kind() == TermKind.IRI)) {
         values.forEach(this::requireOneIri);
       }
@@ -160,18 +160,27 @@ final class Parameter {
 
   private Term chosen(String value) {
     Term term = term(value);
-    if (choices == null || choices.contains(term)) {
-      return term;
+    if (choices != null && !choices.contains(term)) {
+      throw wrong("must be one of " + declared.choices());
     }
-    Object meant = type.valueOf(term);
+    return term;
+  }
+
+  /** A call's value as a header would have to spell it. Earlier releases read headers too. */
+  private String respelt(String given) {
+    String value = type.inXsd(given);
+    if (choices == null || choices.contains(term(value))) {
+      return value;
+    }
+    Object meant = type.valueOf(term(value));
     return choices.stream()
         .filter(choice -> type.valueOf(choice).equals(meant))
         .min(Comparator.naturalOrder())
-        .orElseThrow(() -> wrong("must be one of " + declared.choices()));
+        .map(Term::text)
+        .orElse(value);
   }
 
-  private Term term(String given) {
-    String value = type.inXsd(given);
+  private Term term(String value) {
     String base = declared.base();
     Term term =
         type.term(base == null || value.isEmpty() || value.startsWith(base) ? value : base + value);

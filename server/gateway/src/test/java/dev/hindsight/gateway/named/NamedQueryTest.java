@@ -57,6 +57,20 @@ class NamedQueryTest {
         List.of(call(text, "x", meant).parameters()), List.of(call(text, "x", sent).parameters()));
   }
 
+  /** A gateway of an earlier release could list no query at all beside such a header. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{type: decimal, default: 1e-5}",
+        "{type: decimal, enum: [1.0], default: 1.00}",
+        "{type: dateTime, enum: [2026-01-31T09:30:00+0000]}"
+      })
+  void butNotInAHeader(String declaration) {
+    String text = "#+ parameters:\n#+   x: " + declaration + "\nASK { ?s ?p $x }";
+    assertThrows(
+        HindsightException.class, () -> new NamedQuery(text).checked(_ -> false, Budget.UNLIMITED));
+  }
+
   /** It asks often enough for the parser's caches to answer too. */
   private static void assertMeans(String written, String text, String... namesAndValues) {
     ParsedQuery expected = Queries.parse(written, null);
