@@ -18,8 +18,14 @@ final class UnreadFile {
    */
   private static final Pattern COMPANION =
       Pattern.compile(
-          "md5|sha\\d*|(md5|sha\\d*)sums?|asc|sig|md|readme|graph|html?|svg|xsd|xslt?|pdf|png|log"
-              + "|rq|ru|sparql|shexc?|shaclc|csv|tsv|docx|xlsx|pptx|od[tsp]");
+          "md5|sha\\d*|(md5|sha\\d*)sums?|asc|sig|md|html?|svg|xsd|xslt?|pdf|png|log"
+              + "|rq|ru|sparql|shexc?|shaclc|docx|xlsx|pptx|od[tsp]");
+
+  /** The endings that {@code split} and its like give. Such a part may begin amid a statement. */
+  private static final Pattern PART = Pattern.compile("\\d+|[a-z]{2}|part.*");
+
+  /** As of a file that is encrypted, or packed in an unknown way. */
+  private static final Pattern BINARY = Pattern.compile("[\\x00-\\x08]");
 
   /** A statement, a directive, RDF/XML or JSON-LD. */
   private static final Pattern RDF_START =
@@ -34,7 +40,8 @@ final class UnreadFile {
 
   /** For a file whose name gives no syntax. It reads the file's start. */
   static boolean mayHoldStatements(String name, InputStream file) throws IOException {
-    if (COMPANION.matcher(Syntax.extensionOf(name)).matches()) {
+    String ending = name.contains(".") ? Syntax.extensionOf(name) : "";
+    if (COMPANION.matcher(ending).matches()) {
       return false;
     }
     byte[] start;
@@ -45,12 +52,17 @@ final class UnreadFile {
       // It is the first part of a packed file.
       return true;
     }
+    String text = new String(start, ISO_8859_1);
     return start.length > 0
-        && (Arrays.stream(name.substring(name.lastIndexOf('/') + 1).split("\\.", -1))
-                .skip(1)
-                .anyMatch(ending -> Syntax.named(ending) != null)
+        && ((hasSyntaxInside(name) && (PART.matcher(ending).matches() || BINARY.matcher(text).find()))
             || ForeignFormat.ofFile(name) != null
             || ForeignFormat.ofStart(start) != null
-            || RDF_START.matcher(new String(start, ISO_8859_1)).lookingAt());
+            || RDF_START.matcher(text).lookingAt());
+  }
+
+  private static boolean hasSyntaxInside(String name) {
+    return Arrays.stream(name.substring(name.lastIndexOf('/') + 1).split("\\.", -1))
+        .skip(1)
+        .anyMatch(ending -> Syntax.named(ending) != null);
   }
 }

@@ -744,21 +744,19 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"'', true", "'?to a :Drug .', false", "'VALUES ?to { :b }', false"})
-  void aPathSearchGetsAnEndOnlyIfItsBodyGivesNone(String before, boolean sent) {
+  @CsvSource({"%s, true", "%s ?to :label ?n, true", "%s OPTIONAL { ?from :label ?n }, true", "{ %s } UNION { %1$s }, true", "?to a :Drug . %s, false", "VALUES ?to { :b } %s, false"})
+  void aPathSearchGetsAnEndOnlyIfItsBodyGivesNone(String body, boolean sent) {
     List<String> asked = new CopyOnWriteArrayList<>();
     answers =
         text -> {
           asked.add(text);
           return "{\"head\":{\"vars\":[]},\"results\":{\"bindings\":[]}}".getBytes(UTF_8);
         };
+    String search = "SERVICE path:search { :x path:sourceNode ?from; path:destinationNode ?to }";
     rows(
-        """
-        PREFIX path: <http://www.ontotext.com/path#>
-        SELECT ?to { VALUES ?from { <urn:start> } SERVICE <E> {
-          %s SERVICE path:search { :x path:sourceNode ?from; path:destinationNode ?to } } }
-        """
-            .formatted(before));
+        "PREFIX path: <http://www.ontotext.com/path#>"
+            + " SELECT ?to { VALUES ?from { <urn:start> } SERVICE <E> { %s } }"
+                .formatted(body.formatted(search)));
     assertFalse(asked.isEmpty());
     asked.forEach(text -> assertEquals(sent, text.matches("(?s).*VALUES[^}]*urn:start.*"), text));
   }

@@ -190,6 +190,10 @@ class WholeSourcesTest extends WithSource {
                 "# Terms\n@prefix : <urn:> .",
                 "b.txt.gz",
                 triples(10, 20),
+                "b.graph",
+                triples(10, 20),
+                "b.nt.gpg",
+                "\1\2",
                 "b.hdt",
                 "$HDT",
                 "b.zip",
@@ -207,6 +211,7 @@ class WholeSourcesTest extends WithSource {
     for (var companion :
         Map.of(
                 "a.nt.graph", "http://lab.example/graph",
+                "a.nt.checksum", "3f9a",
                 "a.nt.README", "See the terms.",
                 "examples/first.sparql", "PREFIX a: <urn:a> SELECT * { ?s ?p ?o }",
                 "shapes.shex", "PREFIX a: <urn:a> <S> { a:p . }",
