@@ -89,6 +89,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Bindings and versions](read-parameters.md) | A binding enters during translation, and an earlier version is read with today's catalog. |
 | [Text in and out](text-in-and-out.md) | N-Triples, N-Quads and results have our own byte-level code, and other syntaxes stay with Jena. |
 | [One judge of what may be evaluated twice](evaluated-once.md) | One class says which operations draw or choose, and every shortcut asks it. |
+| [Pairs of shortcuts](pairs-of-shortcuts.md) | A test turns shortcuts on and off together, and requires that most pairs have met. |
 | [A budget for rewriting](budget-for-rewriting.md) | The work between parsing and running is charged to the request's memory and time. |
 | [Exact names in a search](exact-names-in-search.md) | A literal that is the whole name comes first, and scores for one word stay. |
 | [Graphs and datatypes under `sameAs`](unmerged-names.md) | Their names are not merged, in the data or in the query. |
@@ -162,6 +163,8 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [High-water marks](high-water-marks.md) | Gateways remember how far the ledger got, and a cold start asks them. |
 | [Deletes that found nothing](unplaced-deletes.md) | The ledger keeps their digests, so that an undo does not revive what they named. |
 | [One rule for undoing writes](repairs.md) | After a repair, a store holds what the clients' writes would have left without the undone ones. |
+| [Discarding a branch](discarding-a-branch.md) | One discard ends a fence, whichever replicas came back meanwhile. |
+| [Writes that a query has seen](seen-writes.md) | What was tried to keep them through a forced start, and what is left. |
 
 ## Load, clients and failures
 

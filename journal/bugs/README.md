@@ -9,15 +9,13 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A write that lists no keys drops cached results that it does not touch](cache-dropped-by-writes-without-keys.md)
 - [A ledger and keepers that are put back to before a drain start without later writes](cluster-put-back-to-before-a-drain.md)
 - [Damage that leaves a valid file is not noticed](damage-that-leaves-a-valid-file.md)
-- [A fragment whose width is damaged makes much garbage](damaged-width-makes-garbage.md)
-- [`salvage --discard` is refused after a late keeper](discard-refused-after-late-keeper.md)
 - [A keyed repeat applied twice once its key had been forgotten](expired-key-applies-twice.md)
 - [Fault runs that miss their limits on full cores](fault-seeds-not-yet-traced.md)
 - [Eight fault tests or checkers were made looser during 0.4.0](fault-tests-were-loosened.md)
 - [A forced start trusts a keeper on an old copy of its disk](forced-start-trusts-an-old-disk.md)
 - [A closed loop is refused, and a tiny pool's overload is not](full-pool-looks-like-a-closed-loop.md)
 - [A shard past 60% of its disk cannot be split](fuller-shard-cannot-be-split.md)
-- [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
+- [A gateway vouched for a log that lacked what it had just read](gateway-vouches-for-less-than-it-read.md)
 - [After a promotion, the old primary went on taking writes](old-primary-goes-on-writing.md)
 - [A path search with an open end and a least length lists all paths](open-ended-search-lists-all-paths.md)
 - [A serving copy that loads outgrow passes its limit by over a tenth](outgrown-copy-passes-its-slack.md)
@@ -26,14 +24,12 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A majority of members that is started anew leaves the old majority answering](second-ledger-leaves-the-first-answering.md)
 - [A join on computed text with no ASCII letter or digit fails at an endpoint's cap](service-computed-key-without-ascii-fails-at-a-cap.md)
 - [A cold or starved cluster refused some requests late](starved-cluster-refuses-late.md)
+- [SUM over a chain of 14 steps took over 20 s](sum-over-fourteen-steps.md)
 - [Two histories each answer without the other's writes until they meet](two-histories-answer-until-they-meet.md)
 - [Work that nobody could foresee is refused late](unforeseen-work-is-refused-late.md)
 - [Doubles from a Virtuoso changed their value](virtuoso-doubles-change-value.md)
-- [A load of over 100,000 new graphs holds up queries for a moment](wide-load-holds-up-queries.md)
-
-## Outside the promises
-
 - [A waived store does not bring back what it alone kept of other stores](waived-store-alone-kept-anothers-change.md)
+- [A load of over 100,000 new graphs holds up queries for a moment](wide-load-holds-up-queries.md)
 
 ## Not reproduced
 
@@ -179,6 +175,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [An analysis showed the rows of one order beside the steps of another](analyze-shows-another-order.md)
 - [A cancelled write committed just after its timeout](cancel-forgotten-at-deadline.md)
 - [A sort that had little room could not merge what it had written](crowded-sort-cannot-merge.md)
+- [A fragment whose width is damaged makes much garbage](damaged-width-makes-garbage.md)
 - [A very large `BIND` behind a join or a subquery broke the answer off](large-bind-behind-join-breaks-off.md)
 - [An overloaded store gave timeouts, not refusals](overloaded-store-gives-timeouts.md)
 - [A search for all paths tried every order of a region with no way out](path-search-wanders-in-dead-ends.md)
@@ -210,6 +207,8 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A LATERAL lost the rows of a nested DISTINCT](lateral-loses-rows-of-a-nested-distinct.md)
 - [A LATERAL after an OPTIONAL took two samples](lateral-samples-twice-after-an-optional.md)
 - [A subquery in a LATERAL drew again for equal rows](lateral-subquery-draws-again-for-equal-rows.md)
+- [A LATERAL with a draw scanned a predicate for each row](lateral-with-a-draw-scans-for-each-row.md)
+- [A `LIMIT` over a path search kept every row](limit-over-a-path-search-is-ignored.md)
 - [A subquery with LIMIT picked other rows for each batch](limit-subquery-run-again.md)
 - [A long list was fetched again for every batch](long-list-is-fetched-for-every-batch.md)
 - [An upgraded gateway sent a flag that replicas of 0.6.0 cannot read](new-gateway-breaks-old-replicas.md)
@@ -228,6 +227,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A renamed variable hid its known value](renamed-variable-hides-its-value.md)
 - [A restart trusted estimates that its run had disproved](restart-trusts-disproved-estimates.md)
 - [A search in a subquery, or beside a path in `GRAPH`, failed](search-does-not-get-its-values.md)
+- [A text search repeated rows during an upgrade](search-repeats-rows-amid-upgrade.md)
 - [On a slow network, a node that was seldom asked made all others look slow](seldom-asked-node-makes-others-slow.md)
 - [`IRI()` inside `SERVICE` ignored the base](service-base-lost.md)
 - [One blank node of an endpoint became several](service-blank-nodes-split.md)
@@ -321,11 +321,13 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [Patches with dotted numbers applied out of order](dotted-patch-names-apply-out-of-order.md)
 - [A drain whose target had died could not go on with another](drain-again-ignores-on.md)
 - [A mirror was forgotten while it shared nodes with its store](drain-loses-mirror-on-shared-node.md)
+- [An earlier version was restored without its `--no-copy`](earlier-version-loses-its-no-copy.md)
 - [An undelete that was edited kept the quads of a load that was undone afterwards](edited-undelete-keeps-an-undone-load.md)
 - [The empty file of a failed export emptied a store](empty-file-replaces-store.md)
 - [A promotion that failed left no cluster taking writes](failed-promotion-stops-both-sites.md)
 - [The first `backup --keep` deleted a chain under a running restore](first-keep-deletes-under-a-restore.md)
 - [A folder's zip files were skipped](folder-load-skips-zip-files.md)
+- [A follower undid the settings that a planned move had fetched](follower-undoes-a-planned-moves-settings.md)
 - [Followers of a trimmed backup kept every manifest that they had seen](followers-keep-every-deleted-base.md)
 - [The JVM's warnings landed among a command's data](jvm-warnings-in-output.md)
 - [On a full disk, `backup --keep` never deleted what had expired](keep-cannot-free-a-full-disk.md)
@@ -407,6 +409,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [An undo after an upgrade silently revived a triple](undo-after-upgrade-revives-a-delete.md)
 - [Undoing a delete revived graphs that later writes had dropped or replaced](undo-runbook-revives-replaced-data.md)
 - [The key of an undone write counted again after a promotion or a restore](undone-key-vouches-again.md)
+- [A planned move removed all named queries if the primary could not list them](unlisted-queries-are-taken-for-none.md)
 - [A backup that had lost its settings, a base or its changes verified as whole](verify-passes-a-backup-that-lacks-parts.md)
 - [A wildcard's patches applied 10 before 2 if anything else was listed](wildcard-patches-still-apply-10-before-2.md)
 
@@ -467,6 +470,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [The fault checker was weaker than the manual](checker-weaker-than-manual.md)
 - [Under a claimed prefix, a POST repeated across an upgrade named a graph that it had not made](claimed-repeat-names-another-graph.md)
 - [One gateway's wrong clock deleted tokens](clock-ahead-deletes-tokens.md)
+- [A closed gateway stayed in memory](closed-gateway-lingers.md)
 - [Conditional updates time out on a cold cluster (J6)](cold-rivals-time-out.md)
 - [Just after a start on a fraction of a core, requests time out (J5)](cold-start-gives-timeouts.md)
 - [Ten large DESCRIBE queries at once killed the gateway](concurrent-describes-kill-gateway.md)
@@ -489,6 +493,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A CONSTRUCT answer over 16 MiB repeated triples](construct-repeats-triples.md)
 - [`CONSTRUCT WHERE` with a search was empty from its second asking](construct-where-search-is-empty-once-cached.md)
 - [The address of a JSON-LD context showed a source's secret](context-address-shows-a-sources-secret.md)
+- [A SERVICE in a LATERAL invented a term for a blank node](correlated-service-invents-a-term.md)
 - [`CREATE GRAPH` ignored `store=` for a name used before](create-graph-ignores-store.md)
 - [Two `CREATE GRAPH`s of one name both succeeded](create-graph-race.md)
 - [A builder that was cut off from the ledger kept every gateway without a copy](cut-off-builder-stops-all-copies.md)
@@ -537,6 +542,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A gateway does not note the revocation of a token that was just made](gateway-misses-a-quick-revocation.md)
 - [One URL named several graphs](graph-path-outside-ascii.md)
 - [Overlapping PUTs both got 201, and DELETEs both 200](graph-store-existence-race.md)
+- [An id was not merged if its variable also named a graph](graph-variable-unmerges-an-id.md)
 - [A root token that was set by hand survived its revocation](hand-set-root-survives-a-wipe.md)
 - [A provider that hung stopped every sign-in](hanging-provider-stops-sign-ins.md)
 - [Behind HAProxy 2.6 a broken answer looked whole over HTTP/2](haproxy-http2-cut-answer-looks-whole.md)
@@ -563,6 +569,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A large request that finds no memory for ten seconds is refused late](large-request-refused-late.md)
 - [A limited token could tell that a hidden store was dropped](large-writes-to-hidden-stores-show.md)
 - [An update that lost 30 times got 503](lasting-conflict-gets-503.md)
+- [A header with an alias broke an old gateway's listing](level-3-query-breaks-old-gateways.md)
 - [Two linked ids in one query repeated rows](linked-ids-repeat-rows.md)
 - [A load into a new store made another gateway log an error](load-into-new-store-logs-internal-error.md)
 - [A store's writer could not load quads into its own graphs](load-of-own-graph-refused.md)
@@ -584,6 +591,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [Named queries ran a gateway out of heap](named-queries-exhaust-a-gateway.md)
 - [A named query's header was misread, or passed over](named-query-header-is-misread.md)
 - [The medication review found no interactions for `drugs=A,B`](named-query-takes-a-list-for-one-id.md)
+- [A text search in a nested `OPTIONAL` got 400](nested-search-no-longer-gets-its-words.md)
 - [Queries were answered without a store that was never refreshed](never-refreshed-source-answers-empty.md)
 - [A new gateway took a root token that had been replaced](new-gateway-takes-replaced-root-token.md)
 - [A gateway preferred its own older keys to the ledger's](new-sign-on-key-refused-in-outage.md)
@@ -696,6 +704,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A starved gateway refused its only client](starved-gateway-refuses-a-lone-client.md)
 - [A new or starved gateway let in ten seconds of work](starved-loop-lets-in-too-much.md)
 - [Data sent with `store=secret` went to a dropped graph's former store](store-parameter-ignored-for-dropped-graph.md)
+- [A stored query with `list: yes` stopped answering](stored-named-query-breaks-in-upgrade.md)
 - [A token that was stored was called not applied](stored-token-called-not-applied.md)
 - [A dump with tabs was taken for a Virtuoso](tabbed-dump-is-taken-for-a-virtuoso.md)
 - [`--table-memory` ended the way back to 0.5.0](table-memory-bars-going-back.md)
@@ -836,6 +845,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A repeat of a keyed write could stay unknown after a split](repeat-asks-a-split-shard.md)
 - [Replacing a store conflicted with new graphs in another](replace-conflicts-with-other-store.md)
 - [A lost write that was sent again got 200, and nothing was written](resent-write-ignored-after-store-is-recreated.md)
+- [A respelt key applied twice across the end of an upgrade](respelt-key-applies-twice-across-finish.md)
 - [A restore forgot up to 250,000 idempotency keys that the backup had](restore-forgets-remembered-keys.md)
 - [A store that took the id of a lost branch's store was fenced](reused-store-id-fences-a-new-store.md)
 - [After a rebuild, a rollback did not claim its graphs' prefix again](rollback-after-rebuild-gives-up-prefix.md)
@@ -879,6 +889,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A load's folder of changes could lose a file unnoticed](deleted-change-file-goes-unnoticed.md)
 - [A node that was deleting split shards opened new halves late](deleting-shards-delays-halves.md)
 - [A store could keep the wrong write where a version was given twice](discard-keeps-a-version-given-twice.md)
+- [`salvage --discard` is refused after a late keeper](discard-refused-after-late-keeper.md)
 - [A replica on a disk from before a wipe answered wrongly](disk-from-before-a-wipe-answers-wrongly.md)
 - [A drain that was run again left two voters](drain-again-leaves-two-voters.md)
 - [`drain` and `remove-node` stopped the only node with the changes](drain-and-remove-drop-change-history.md)
@@ -893,7 +904,6 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [A forced start ignored a replica that was ahead of its log](forced-start-ignores-a-replica-that-is-ahead.md)
 - [A forced start overlooked replicas that were ahead in shards which it did not know](forced-start-overlooks-split-replicas.md)
 - [A nearly full disk ends the states kept for a rollback](full-disk-ends-kept-states.md)
-- [A gateway vouched for a log that lacked what it had just read](gateway-vouches-for-less-than-it-read.md)
 - [Going back to 0.4.0 deleted changes that were minutes old](going-back-deletes-fresh-changes.md)
 - [A held write is torn if its shard's disks are replaced during the waiver](held-write-is-lost-with-its-disks.md)
 - [Two unacknowledged writes may change places in a waiver](held-write-passes-a-later-one.md)
@@ -903,6 +913,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [Writes to a lagging shard commit, and get an unknown outcome](lagging-shard-gives-unknown-outcomes.md)
 - [A filling disk dropped changes that a backup needed, with no warning](large-history-gives-way-to-writes.md)
 - [A shard that filled 44% of its disk could not be split](large-shard-cannot-be-split.md)
+- [A late replica that found its store fenced fences it again after a discard](late-replica-fences-again-after-a-discard.md)
 - [A late replica that keeps no log stopped the ledger](late-replica-holds-up-a-cold-start.md)
 - [A replica that was ahead of the ledger joined once the versions passed its own](late-replica-joins-with-other-writes.md)
 - [A late replica's lost writes were not saved once its shard had split or moved](late-replica-of-a-split-shard.md)
@@ -916,6 +927,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [Reading, loading or transforming long literals killed replicas and gateways](long-literals-in-answers-and-loads-kill-nodes.md)
 - [Eight long queries made a replica refuse the cheap ones of their shape](long-runs-refuse-cheap-lookups.md)
 - [A lost default store that was once split could not be used again](lost-default-store-stuck-after-split.md)
+- [The writes to a split that only a lost branch made were neither fenced nor saved](lost-split-fences-nothing.md)
 - [Nodes that share a disk each took a quarter of it for old versions](nodes-on-one-disk-push-out-kept-states.md)
 - [Answers by the old rules of search outlived an upgrade](old-search-answers-outlive-the-upgrade.md)
 - [Old versions push out the states for a rollback](old-versions-push-out-kept-states.md)
@@ -945,6 +957,7 @@ One file for each: how it was found, how it showed, its cause, its fix and its t
 - [`remove-node` removed a node that a drain was filling](remove-node-beside-drain.md)
 - [A replica applied a lost commit in the place of a new one](replica-applies-a-lost-link.md)
 - [A full restart waited for a node that had been removed](restart-waits-for-a-removed-node.md)
+- [A salvage did not save a write that the late keeper had missed](salvage-drops-what-a-late-keeper-missed.md)
 - [A salvage exported the wrong branch if both ended at one version](salvage-exports-the-wrong-branch.md)
 - [A salvage kept one side, and did not say which quads the other had](salvage-keeps-one-side.md)
 - [A salvage failed on a file that its replica had just replaced](salvage-reads-files-that-have-gone.md)

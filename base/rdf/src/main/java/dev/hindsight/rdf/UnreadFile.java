@@ -54,7 +54,8 @@ final class UnreadFile {
     }
     String text = new String(start, ISO_8859_1);
     return start.length > 0
-        && ((hasSyntaxInside(name) && (PART.matcher(ending).matches() || BINARY.matcher(text).find()))
+        && ((hasSyntaxInside(name)
+                && (PART.matcher(ending).matches() || BINARY.matcher(text).find()))
             || ForeignFormat.ofFile(name) != null
             || ForeignFormat.ofStart(start) != null
             || RDF_START.matcher(text).lookingAt());

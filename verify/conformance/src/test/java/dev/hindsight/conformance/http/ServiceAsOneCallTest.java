@@ -744,7 +744,14 @@ class ServiceAsOneCallTest extends OnSmallCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"%s, true", "%s ?to :label ?n, true", "%s OPTIONAL { ?from :label ?n }, true", "{ %s } UNION { %1$s }, true", "?to a :Drug . %s, false", "VALUES ?to { :b } %s, false"})
+  @CsvSource({
+    "%s, true",
+    "%s ?to :label ?n, true",
+    "%s OPTIONAL { ?from :label ?n }, true",
+    "{ %s } UNION { %1$s }, true",
+    "?to a :Drug . %s, false",
+    "VALUES ?to { :b } %s, false"
+  })
   void aPathSearchGetsAnEndOnlyIfItsBodyGivesNone(String body, boolean sent) {
     List<String> asked = new CopyOnWriteArrayList<>();
     answers =
