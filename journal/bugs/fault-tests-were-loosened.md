@@ -171,13 +171,13 @@ An independent review compared, by reading, those that changed from b9ae39b9 to 
 
 ## The sixth check
 
-An independent reviewer, a model that wrote none of these changes, read those that had had no second reader, and every removed or changed line of a test or checker from 9150e424b to cfb2faf64. Added tests were not read.
+An independent reviewer, a model that wrote none of these changes, read those that had had no second reader, and every removed or changed line of a test or checker from 9150e424b to 2cc9ffba7. Added tests were not read.
 
 ### Changes up to 9150e424b
 
 | Check | Verdict | Why, or what can still pass |
 |---|---|---|
-| The ten expected failures in `ExcusedNodeScenesTest`, `ForcedStartScenesTest`, `ReplacedMemberScenesTest`, `HandoverScenesTest`, `DamagedArchivesTest`, `PatchesTest`, `LoneWitnessTest`, `ExpiredKeysTest`, `ChangeLogTest` and `PromotionTest` | Restored by 8ced7de95 | Each has its old steps, assertion and mark; only names and signatures have followed the code. Their ten cases remain open |
+| The ten expected failures in `ExcusedNodeScenesTest`, `ForcedStartScenesTest`, `ReplacedMemberScenesTest`, `HandoverScenesTest`, `DamagedArchivesTest`, `PatchesTest`, `LoneWitnessTest`, `ExpiredKeysTest`, `ChangeLogTest` and `PromotionTest` | Restored by 8ced7de95 | Each has its old steps, assertion and mark; only names and signatures have followed the code. All ten were run, and fail, so their cases remain open |
 | `RandomPathsTest`, `ReasoningDifferentialTest` | Restored by 8ced7de95 | 60 graphs; three worlds, three rounds and over 300 answers with rows |
 | `--features all` | Restored in effect by 550b9e5c4 | `FurtherFeatureFaultsTest` names all ten, in `./check full`, and fails if another is left out. Each gets two episodes: seven see only kills and pauses, and three only warm starts and switches of reuse |
 | `StarvedLoopTest` | **Was looser, and is restored** | The first workload is back with its six rows, beside the harder one. Five pass. One is expected to fail: see below |
@@ -209,5 +209,7 @@ An independent reviewer, a model that wrote none of these changes, read those th
 | `CallTest.aRefusalInTheMiddleOfARun…` | The same assertion, on **another case** | Its shape is new, and a request that is read late is sent again. A known heavy shape is no longer tried |
 | `GroupCommitWindowTest`, `WarmupScheduleTest`, `SearchTest`, `TextIndexesTest`, `ProxyQueueTest`, `ManyRelaysTest`, `FreshHalvesTest`, `HistoryHandoverTest`, `LineageTest` | As strict | They follow changed constants, scores and messages, or lose what tested deleted code. A blank search now finds nothing, where it was refused |
 | `RenewalTest`, `ConditionalReadsTest`, `RealSourcesTest`, `EvaluatedOnceTest`, `PatchOrderTest`, `RandomOntology` | Stricter | More cases. `RandomOntology` draws other worlds from the same seeds |
+| `CutOffLeadersTest.theSecondPlanner…` (e50fba75e) | The same assertion, on **another case, and not restored** | The first planner's ledger is a stub that fails at once, where it was a real client on a cut link, and the second's rounds are three times as long. A real client that is slow to fail is no longer tried. The commit gives no reason. The old form passed its one run here, but races rounds of 100 ms in real time |
+| `LateNodesTest`, `ProductsTest`, `HighWaterScenesTest`, `TestFederation` | Stricter | Two marks are gone with their bugs; more cases; each plan that is run is checked for repeated work |
 | The fault checker | As strict | No rule has changed. The excuse for times in backups also covers the new fault of a clock's rate |
 | All others | As strict | Names, signatures, comments and shared set-up |
