@@ -33,6 +33,7 @@ With the earliest deadline first, a second slow query takes no step until the fi
 ## What it costs
 
 - A starved loop refuses more look-ups: 23% for 14% in the case above, and 15% for 3% with 40% of a slow core. A loop that has its core is scheduled as before.
+- An independent reviewer put back the test's first workload. There a slow, shared core answers 84.1% of the look-ups, where it answered 99.0%. That misses the floor of 85%, so it is an open bug.
 - The case that is expected to fail, a core that is five times slower but not shared, has 36 late requests for 24. Such a loop is not starved, so it gets only the shorter age.
 - A query of a shape that counts as quick has no verdict until it has computed for 7 ms. Those gave all the requests over 7 s that remain.
 
