@@ -217,7 +217,7 @@ One that is superseded, even in part, says so at its top. Older entries use some
 | [Names](names.md) | Six words get one meaning each, and updates are evaluated outside the gateway. |
 | [The reference point](first-complete.md) | Later versions are measured against d3c08b7. |
 
-[Measuring release 0.6.0](release-figures.md) has the runs behind the current figures.
+[The first fixes for 0.7.0](first-fixes-for-070.md) says how they were checked, and what is left. [Measuring release 0.6.0](release-figures.md) has the runs behind the current figures.
 
 Measurements of earlier commits: [figures from before the release of 0.6.0](earlier-figures.md), [240 machines of one core](240-machines.md), [a thousand machines](thousand.md), [scale runs](scale-runs.md), [earlier runs](earlier-runs.md), what the fixes cost [after 0.2.0](cost-of-fixes.md) and [after 0.4.0](cost-of-later-fixes.md).
 

@@ -48,3 +48,5 @@ These ran the command of `FeatureFaultsTest`, twice at once on the same eight co
 | After | 0.87, 0.73, 0.55, 0.55 | 0.53, 0.51, 0.57, 0.56 |
 
 Beside the busy loops, about 11% of the requests are refused, where 8% were.
+
+`FeatureFaultsTest` itself then ran eight times, unchanged, on the merged code. Each run shared its eight cores with a second one, and all passed. Their slowest 429s took 0.70, 0.82, 0.63 and 0.62 s beside 14 busy loops, and 0.51, 0.56, 0.49 and 0.52 s without.
