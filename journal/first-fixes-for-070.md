@@ -25,11 +25,31 @@ Each ran once on the merged code, on real processes.
 
 The scripts of crashes and of smaller faults held when each fix was made. Of the groups that earlier releases had fixed, B, E, M, S, T and U were run whole before the last merges. D, N, O, R, W and Z were run in part, and the others not at all.
 
-## What the first full run of the tests found
+## What the full runs of the tests found
+
+The first had four failures:
 
 - `RollingUpgradeTest` and `LevelGateTest` still described level 3's code.
 - `HiddenStoreWalkTest` compared two values that are random in each cluster.
 - `FurtherFeatureFaultsTest` did not exercise warming up. A local gateway warms up only after a thousand queries, and the run had sent about that many by the time of its fault. It now sends ten times as many.
+
+The second full run failed only in `HiddenStoreWalkTest`. Repeated under load, its walk failed about one time in four, because one cluster had built its serving copy and the other had not. Once, a replica also moved a file while the test read its folder. The test now waits for both copies, and searches again after a move. It compares as much as before, and passed 72 times of 72. Nobody else has read that change.
+
+## What the fixes cost
+
+These are three alternating runs of each release on 32 cores: `bench run` in a closed loop, with 5 million edges, seed 91733 and `--nodes 3`. No answer was wrong, and no request was refused. The host took CPU time from the first three runs, so only the later ones compare well.
+
+| | 0.6.0 (9150e424b) | 0.7.0 |
+|---|---|---|
+| Seconds that the run waited for the host | 143, 90, 1 | 158, 5, 1 |
+| Queries a second on copies | 57,000, 63,200, 72,500 | 47,300, 72,900, 73,300 |
+| CPU time of a query there, in ms | 0.27, 0.25, 0.21 | 0.29, 0.21, 0.21 |
+| Writes' median there, in ms | 42, 33, 26 | 44, 34, 34 |
+| Queries a second from the stores | 26,400, 23,600, 31,800 | 31,800, 33,000, 33,700 |
+| CPU time of a query there, in ms | 0.70, 0.80, 0.63 | 0.63, 0.60, 0.60 |
+| Writes' median there, in ms | 35, 39, 31 | 42, 39, 40 |
+
+Light queries are no slower. **At the peak, writes may take 30% longer,** by one quiet run against two. That has not been traced. Heavy queries were not compared in this way.
 
 ## What is left
 

@@ -14,7 +14,9 @@ import dev.hindsight.wire.ForwardingNetwork;
 import dev.hindsight.wire.Network;
 import dev.hindsight.wire.Service;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +95,14 @@ class HiddenStoreWalkTest {
       };
     }
 
+    /** Replies say whether a copy serves. This runs no query, which others would count. */
+    void awaitCopy() throws InterruptedException {
+      SampleRequest explain = SampleRequest.of(Endpoint.EXPLAIN, "");
+      while (!explain.sendTo(tenant).ok().json().at("/served/by").asText().equals("copy")) {
+        Thread.sleep(20);
+      }
+    }
+
     long write(Client caller, String store, String update) {
       return OnTwoClusters.version(
           caller.send(
@@ -163,6 +173,8 @@ class HiddenStoreWalkTest {
 
   @Test
   void everyEndpointGivesTheSameReplyAndNoOtherDiskHasTheStoresData() throws Exception {
+    poor.awaitCopy();
+    rich.awaitCopy();
     assertAlike(everyEndpoint());
 
     Path backup = folder.resolve("backup");
@@ -197,6 +209,9 @@ class HiddenStoreWalkTest {
           found.add(file);
         }
       }
+    } catch (NoSuchFileException | UncheckedIOException _) {
+      // A running replica has moved a file, so its new place is searched too.
+      return holding(top, text);
     }
     return found;
   }
