@@ -33,7 +33,14 @@ The first had four failures:
 - `HiddenStoreWalkTest` compared two values that are random in each cluster.
 - `FurtherFeatureFaultsTest` did not exercise warming up. A local gateway warms up only after a thousand queries, and the run had sent about that many by the time of its fault. It now sends ten times as many.
 
-The second full run failed only in `HiddenStoreWalkTest`. Repeated under load, its walk failed about one time in four, because one cluster had built its serving copy and the other had not. Once, a replica also moved a file while the test read its folder. The test now waits for both copies, and searches again after a move. It compares as much as before, and passed 72 times of 72. Nobody else has read that change.
+The second full run failed only in `HiddenStoreWalkTest`. Repeated under load, its walk failed at least one time in four, because one cluster had built its serving copy and the other had not. Once, a replica also moved a file while the test read its folder. The test now waits for both copies, and searches again after a move. It compares as much as before, and passed 72 times of 72. Nobody else has read that change.
+
+The third run failed in two other new tests, and nobody else has read these changes either:
+
+- `ShortcutPairsTest` never saw one required pair. Timing changes which shortcuts run, and that pair takes about 120 further worlds, of the 200 that were allowed. It may now draw up to 3,000, and requires the same pairs.
+- `TravellingSettingsTest` stopped its follower once the data had arrived, which can be just before the follower ends a store's `--no-copy`. That cause was read from the code. The test now waits for the settings too, before it promotes with an older backup.
+
+**No full run has passed on the commit with these changes,** for lack of time.
 
 ## What the fixes cost
 

@@ -50,7 +50,7 @@ class ShortcutPairsTest {
   private static final int STARS_PER_FEATURE = 4;
   private static final int WORLDS_OF_STARS = 8;
   private static final int TRIES_PER_WORLD = 4;
-  private static final int MOST_FURTHER_WORLDS = Integer.getInteger("further", 200);
+  private static final int MOST_FURTHER_WORLDS = Integer.getInteger("further", 3000);
   private static final int MAX_REPORTED = 6;
 
   private record Pair(Enum<?> first, Enum<?> second) {

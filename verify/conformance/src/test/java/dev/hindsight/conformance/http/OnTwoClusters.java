@@ -14,6 +14,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -182,8 +183,14 @@ abstract class OnTwoClusters {
 
   /** The same with the backup as it is. */
   void attachToSaved() throws InterruptedException {
+    attachUntil(() -> true);
+  }
+
+  /** The same, but the follower also goes on until a condition holds. */
+  void attachUntil(BooleanSupplier done) throws InterruptedException {
     Thread follower = Thread.ofPlatform().start(() -> run(other, "restore", "--follow", saved));
-    SmallCluster.await(() -> other.get("/standby").json().has("primary") && hasCaughtUp());
+    SmallCluster.await(
+        () -> other.get("/standby").json().has("primary") && hasCaughtUp() && done.getAsBoolean());
     follower.interrupt();
     follower.join();
   }

@@ -149,7 +149,9 @@ class TravellingSettingsTest extends WithTravellingSettings {
     PathUtils.copyDirectory(saved, older);
     clearAll();
     write(primary, 1).ok();
-    attach();
+    save();
+    // A store's --no-copy ends only after the data has arrived.
+    attachUntil(() -> settingsOf(primary).equals(settingsOf(other)));
 
     assertEquals(0, run(other, "promote", older, "--leave-primary"));
     assertSame();
